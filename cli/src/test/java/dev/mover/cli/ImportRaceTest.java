@@ -3,7 +3,6 @@ package dev.mover.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.git.wire.ImportRequest;
-import dev.mover.protocol.namespace.ClientChangedRefs;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
@@ -12,7 +11,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An import overwrites no accepted write, wherever its own write is delayed or interrupted. */
 final class ImportRaceTest extends ImportTestBase {
@@ -117,7 +115,6 @@ final class ImportRaceTest extends ImportTestBase {
   }
 
   @Test
-  
   void adoptionUndoesNoDeletionThatPrecedesTheFirstImport() throws Exception {
     runner.runJson("repo create " + name + "-pushed");
     String pushedUrl = formatAuthorizedUrl(name + "-pushed");
@@ -140,7 +137,8 @@ final class ImportRaceTest extends ImportTestBase {
     assertReplicaMatches(name + "-pushed", work);
   }
 
-  @Test void mirrorsARefThatAPushMadeEqualBetweenItsReads() throws Exception {
+  @Test
+  void mirrorsARefThatAPushMadeEqualBetweenItsReads() throws Exception {
     commitRandomFile(work, "second", 10);
     try (ImportProxy proxy = new ImportProxy(getGatewayUrl())) {
       proxy.runBeforeResponses(
@@ -157,7 +155,7 @@ final class ImportRaceTest extends ImportTestBase {
 
   @Test
   void tellsChangedRefsFromOthersAfterManyPushes() throws Exception {
-runScript(work, "seq 2000 | sed 's|.*|create refs/tags/t& HEAD|' | git update-ref --stdin");
+    runScript(work, "seq 2000 | sed 's|.*|create refs/tags/t& HEAD|' | git update-ref --stdin");
     runGit(work, "push --tags " + url);
     runScript(
         work,

@@ -1,15 +1,17 @@
 package dev.mover.cli;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.BeforeEach;
-import java.io.IOException;
-import java.util.List;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+
 /** Tokens' subjects, the reflog and the policy, through the commands and stock git. */
 class RepositoryMetadataTest extends ImportTestBase {
   private String prefix;
@@ -35,9 +37,11 @@ class RepositoryMetadataTest extends ImportTestBase {
     runScript(work, "! git ls-remote " + userUrl.replace(name, "other-" + name));
     runner.runJson("repo rename other-%s %s/deep".formatted(name, name));
 
-    assertThat(runGit(work, "ls-remote " + userUrl.replace(name, name + "/deep"))).contains("trunk");
+    assertThat(runGit(work, "ls-remote " + userUrl.replace(name, name + "/deep")))
+        .contains("trunk");
     runner.assertFailure("token create --scope read --resource acme*", 1, "'PREFIX/*'");
-    runner.assertFailure("token create --scope read --resource * --subject " + "a".repeat(256), 1, "255 bytes");
+    runner.assertFailure(
+        "token create --scope read --resource * --subject " + "a".repeat(256), 1, "255 bytes");
   }
 
   @Test
@@ -56,7 +60,8 @@ class RepositoryMetadataTest extends ImportTestBase {
     assertThat(rewind.at("/0/subject").asText()).isEqualTo("zoë");
     assertThat(rewind.at("/0/oldId").asText()).isEqualTo(runGit(work, "rev-parse trunk").strip());
     assertThat(rewind.at("/0/newId").asText()).isEqualTo(runGit(work, "rev-parse trunk^").strip());
-    assertThat(runner.runCommand("repo reflog " + name).standardOutput()).contains("forge", "refs/pull/3000/head");
+    assertThat(runner.runCommand("repo reflog " + name).standardOutput())
+        .contains("forge", "refs/pull/3000/head");
   }
 
   @Test
@@ -66,8 +71,10 @@ class RepositoryMetadataTest extends ImportTestBase {
     runner.assertFailure("repo set-head " + name + " other", 1, "read-only");
     runner.assertFailure(command + " --hide pull", 1, "must start with refs/");
 
-    assertThat(runner.runJson(command + " --unprotect refs/heads/a --max-blob-size 1KiB").toString())
-        .contains("\"protectedRefs\":[\"refs/heads/b\"],\"hiddenRefs\":[],\"maxBlobBytes\":1024,\"readOnly\":true");
+    assertThat(
+            runner.runJson(command + " --unprotect refs/heads/a --max-blob-size 1KiB").toString())
+        .contains(
+            "\"protectedRefs\":[\"refs/heads/b\"],\"hiddenRefs\":[],\"maxBlobBytes\":1024,\"readOnly\":true");
     assertThat(runner.runJson(command + " --no-read-only").path("readOnly").asBoolean()).isFalse();
     assertThat(runner.runJson(command + " --clear --hide refs/x").toString())
         .contains("\"protectedRefs\":[],\"hiddenRefs\":[\"refs/x\"],\"maxBlobBytes\":null");
@@ -88,23 +95,37 @@ class RepositoryMetadataTest extends ImportTestBase {
     if (format.equals("bundle")) {
       runner.runJson("repo unbundle %s/backup --to %s/unbundled".formatted(directory, directory));
     }
-    String source = directory + (format.equals("bundle") ? "/unbundled/" : "/backup/") + name + ".git";
-    String restore = "repo import %s --name %s-copy --state-dir %s/state".formatted(source, name, directory);
+    String source =
+        directory + (format.equals("bundle") ? "/unbundled/" : "/backup/") + name + ".git";
+    String restore =
+        "repo import %s --name %s-copy --state-dir %s/state".formatted(source, name, directory);
 
     runner.runJson(restore);
     runner.runJson(restore);
 
     assertReplicaMatches(name + "-copy", getReplicaPath(name));
-    assertThat(describeEntries(name + "-copy", "RESTORE")).hasSize(3004).isEqualTo(describeEntries(name, "CLIENT"));
-    assertThat(runner.runJson("repo policy " + name + "-copy").<ObjectNode>deepCopy().remove(List.of("id", "name")))
-        .isEqualTo(runner.runJson("repo policy " + name).<ObjectNode>deepCopy().remove(List.of("id", "name")));
+    assertThat(describeEntries(name + "-copy", "RESTORE"))
+        .hasSize(3004)
+        .isEqualTo(describeEntries(name, "CLIENT"));
+    assertThat(
+            runner
+                .runJson("repo policy " + name + "-copy")
+                .<ObjectNode>deepCopy()
+                .remove(List.of("id", "name")))
+        .isEqualTo(
+            runner
+                .runJson("repo policy " + name)
+                .<ObjectNode>deepCopy()
+                .remove(List.of("id", "name")));
   }
 
   @Test
   void importOfAReplicaKeepsItsPolicy() throws Exception {
     pushHistory();
 
-    runner.runJson("repo import %s --name %s-copy --state-dir %s/state".formatted(getReplicaPath(name), name, directory));
+    runner.runJson(
+        "repo import %s --name %s-copy --state-dir %s/state"
+            .formatted(getReplicaPath(name), name, directory));
 
     assertPolicyIsEnforced(userUrl.replace(name, name + "-copy"));
   }
@@ -124,7 +145,12 @@ class RepositoryMetadataTest extends ImportTestBase {
             "%s 2 %s %s refs/heads/topic zoë".formatted(name, zero, id),
             "%s 3 %s %s refs/heads/topic zoë".formatted(name, id, zero));
     pushHistory();
-    assertThat(readRefLines(command)).hasSize(3003).doesNotHaveDuplicates().last().asString().contains("forge");
+    assertThat(readRefLines(command))
+        .hasSize(3003)
+        .doesNotHaveDuplicates()
+        .last()
+        .asString()
+        .contains("forge");
     assertThat(readRefLines(command)).isEmpty();
   }
 
@@ -133,10 +159,12 @@ class RepositoryMetadataTest extends ImportTestBase {
     runScript(
         work,
         "git branch bad $(git commit-tree -m bad $(printf '100644 blob %s\\t.GIT' $(git rev-parse HEAD:work) | git mktree))");
-    String command = "repo import %s --name %s-copy --state-dir %s/state".formatted(work, name, directory);
+    String command =
+        "repo import %s --name %s-copy --state-dir %s/state".formatted(work, name, directory);
 
     assertThat(runScript(work, "! git push " + adminUrl + " bad")).contains("has the entry '.GIT'");
-    assertThat(runner.runJson(command + " --dry-run").at("/0/warnings").toString()).contains("'.GIT'");
+    assertThat(runner.runJson(command + " --dry-run").at("/0/warnings").toString())
+        .contains("'.GIT'");
     assertThat(runner.runJson(command).at("/0/warnings").toString()).contains("'.GIT'");
     assertThat(runGit(work, "ls-remote " + formatAuthorizedUrl(name + "-copy"))).contains("bad");
   }
@@ -147,7 +175,11 @@ class RepositoryMetadataTest extends ImportTestBase {
     commitRandomFile(work, "second", 10);
     runScript(work, "git push %s trunk; git push -f %s trunk^:trunk".formatted(userUrl, userUrl));
     runner.runJson("repo policy " + name + " --protect refs/heads/trunk --hide refs/pull/*");
-    runScript(work, "seq 3000 | sed 's|.*|create refs/pull/&/head HEAD|' | git update-ref --stdin; git push -q " + adminUrl + " 'refs/pull/*:refs/pull/*'");
+    runScript(
+        work,
+        "seq 3000 | sed 's|.*|create refs/pull/&/head HEAD|' | git update-ref --stdin; git push -q "
+            + adminUrl
+            + " 'refs/pull/*:refs/pull/*'");
   }
 
   private void assertPolicyIsEnforced(String url) throws Exception {
@@ -155,8 +187,11 @@ class RepositoryMetadataTest extends ImportTestBase {
     assertThat(runScript(work, "! git push " + url + " :trunk")).contains("the ref is protected");
   }
 
-  private static List<String> describeEntries(String repositoryName, String origin) throws IOException {
-    return runner.runJson("repo reflog " + repositoryName).valueStream()
+  private static List<String> describeEntries(String repositoryName, String origin)
+      throws IOException {
+    return runner
+        .runJson("repo reflog " + repositoryName)
+        .valueStream()
         .filter(entry -> entry.path("origin").asText().equals(origin))
         .map(entry -> entry.<ObjectNode>deepCopy().remove(List.of("version", "origin")).toString())
         .toList();
@@ -166,7 +201,9 @@ class RepositoryMetadataTest extends ImportTestBase {
   private List<String> readRefLines(String command) {
     CommandRunner.Result result = runner.runCommand(command);
     assertThat(result.exitStatus()).as(result.standardError()).isZero();
-    return result.standardOutput().lines()
+    return result
+        .standardOutput()
+        .lines()
         .filter(line -> line.startsWith("REF ") && line.contains(name))
         .map(line -> line.substring(line.indexOf(name)))
         .toList();

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Exports of a repository whose group has lost a write that added no object. */
 final class RolledBackExportTest {
@@ -206,7 +205,6 @@ final class RolledBackExportTest {
   }
 
   @Test
-  
   void repeatedRestoreKeepsLaterPushesAfterAMove() throws Exception {
     String command = importOwnExport();
     runScript(work, "git commit --allow-empty -m second; git push " + url + " trunk");

@@ -31,7 +31,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -285,22 +284,39 @@ final class DrainDriver implements MoveObserver {
       if (run.isEmpty()) {
         return;
       }
-      run.forEach(command -> Thread.startVirtualThread(() -> sendCommand(command)));
+      Thread.startVirtualThread(() -> beginRun(run));
     }
   }
 
-  private void sendCommand(DirectoryCommand command) {
-    Reply reply = cluster.executor().executeStep(new Step.UpdateDirectory(command));
-    if (!(reply instanceof Reply.DirectoryReply(DirectoryResult result))
-        || !result.getRejection().isEmpty()) {
+  private void beginRun(List<DirectoryCommand> run) {
+    List<Reply> replies =
+        cluster
+            .executor()
+            .executeBatch(
+                Lists.transform(run, Step.UpdateDirectory::new),
+                TransferRoundRequest::getDefaultInstance);
+    if (replies.stream()
+        .noneMatch(
+            reply ->
+                reply instanceof Reply.DirectoryReply(DirectoryResult result)
+                    && result.getRejection().isEmpty())) {
       sleepUninterruptibly(RETRY_DELAY);
     }
     synchronized (this) {
-      Optional<MoveRecord> move = scheduler.acceptReply(command, reply);
-      if (!stopRequested) {
-        move.ifPresent(this::driveMove);
-        beginMoves();
+      List<MoveRecord> begunMoves = new ArrayList<>();
+      for (int index = 0; index < run.size(); index++) {
+        scheduler.acceptReply(run.get(index), replies.get(index)).ifPresent(begunMoves::add);
       }
+      if (stopRequested) {
+        return;
+      }
+      if (DrainScheduler.isBatch(run)) {
+        Stopwatch moveTime = Stopwatch.createStarted();
+        moves.startBatch(begunMoves, this, move -> finishMove(move.getId(), moveTime.elapsed()));
+      } else {
+        begunMoves.forEach(this::driveMove);
+      }
+      beginMoves();
     }
   }
 

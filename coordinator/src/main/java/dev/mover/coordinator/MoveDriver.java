@@ -43,6 +43,7 @@ final class MoveDriver {
   private volatile long maxBytesPerSecond;
   private Plan plan = new Plan.Wait("starting");
   private String failure = "";
+  private boolean isInterrupted;
   private long retryDelayMillis;
 
   MoveDriver(MoveRecord move, MovePolicy policy, StepExecutor executor, MoveObserver observer) {
@@ -52,8 +53,8 @@ final class MoveDriver {
     this.procedure = new MoveProcedure(move, policy, startedAtMillis);
   }
 
-  /** Returns true when the move is finished, or false after {@link #requestStop}. */
-  boolean runMove() {
+  void logStart() {
+
     LOG.info(
         "move_id={} resource={} resource_id={} epoch={} from={} to={} started",
         move.getId(),
@@ -62,6 +63,10 @@ final class MoveDriver {
         move.getDestination().getEpoch(),
         move.getSource().getNamespace(),
         move.getDestination().getNamespace());
+  }
+
+  /** Returns true when the move is finished, or false after {@link #requestStop}. */
+  boolean runMove() {
     while (true) {
       switch (planNext()) {
         case Plan.Done _ -> {
@@ -87,6 +92,8 @@ final class MoveDriver {
   /** Delivers a record from the directory, which may carry a release or a cancellation. */
   synchronized void acceptMove(MoveRecord record) {
     if (procedure.acceptMove(record)) {
+      isInterrupted |=
+          record.getCancelRequested() || record.getSourceLost() || record.getDestinationLost();
       wakeup.sendSignal();
     }
   }
@@ -100,6 +107,11 @@ final class MoveDriver {
   void requestStop() {
     stopRequested = true;
     wakeup.sendSignal();
+  }
+
+  /** Returns whether the move should plan again without waiting for its transfer. */
+  synchronized boolean isInterrupted() {
+    return isInterrupted || stopRequested;
   }
 
   synchronized MoveOutcome getOutcome() {
@@ -159,7 +171,7 @@ final class MoveDriver {
     };
   }
 
-  private synchronized Plan planNext() {
+  synchronized Plan planNext() {
     boolean mustContinue =
         procedure.isBlockingWriters() && retryDelayMillis <= MIN_RETRY_DELAY_MILLIS;
     plan = stopRequested && !mustContinue ? new Plan.Done() : procedure.planNext(getTimeMillis());
@@ -179,7 +191,11 @@ final class MoveDriver {
   private void executeStep(Step step) {
     Stopwatch latency = Stopwatch.createStarted();
     Reply reply = executor.executeStep(step, this::createRoundRequest);
-    observer.recordStep(move.getId(), step, reply, latency.elapsed());
+    acceptReply(step, reply, latency.elapsed());
+  }
+
+  void acceptReply(Step step, Reply reply, Duration latency) {
+    observer.recordStep(move.getId(), step, reply, latency);
     synchronized (this) {
       procedure.acceptReply(step, reply, getTimeMillis());
     }
@@ -192,7 +208,7 @@ final class MoveDriver {
     }
   }
 
-  private TransferRoundRequest createRoundRequest() {
+  TransferRoundRequest createRoundRequest() {
     TransferRoundRequest request = observer.getBandwidth();
     maxBytesPerSecond = request.getGroupMaxBytesPerSecond();
     return request.toBuilder()

@@ -14,16 +14,22 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 
-/** The moves that this coordinator is driving, each on its own virtual thread. Thread-safe. */
+/**
+ * The moves that this coordinator is driving, each on a virtual thread or in a {@link MoveBatch}.
+ * Thread-safe.
+ */
 final class MoveRegistry implements Closeable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_FINISHED_IDS = 32_768;
 
-  private record RunningMove(MoveDriver driver, Thread thread, List<Runnable> exitListeners) {}
+  private record RunningMove(
+      MoveDriver driver, CountDownLatch stopped, List<Runnable> exitListeners) {}
 
   private final Map<String, RunningMove> movesById = new ConcurrentHashMap<>();
   private final MovePolicy policy;
@@ -51,21 +57,53 @@ final class MoveRegistry implements Closeable {
    * @param onExit runs on another thread once the move has no driver
    */
   synchronized void startDriver(MoveRecord move, MoveObserver observer, Runnable onExit) {
+    addDriver(move, observer, onExit).ifPresent(this::startThread);
+  }
+
+  /**
+   * Like {@link #startDriver} for each of {@code moves}, which are small and have one source and
+   * one destination.
+   */
+  synchronized void startBatch(
+      List<MoveRecord> moves, MoveObserver observer, Consumer<MoveRecord> onExit) {
+    List<MoveDriver> drivers = new ArrayList<>();
+    for (MoveRecord move : moves) {
+      addDriver(move, observer, () -> onExit.accept(move)).ifPresent(drivers::add);
+    }
+    if (!drivers.isEmpty()
+        && executor.isUpgraded(moves.getFirst().getSource().getNamespace())
+        && executor.isUpgraded(moves.getFirst().getDestination().getNamespace())) {
+      Thread.ofVirtual()
+          .name("move-batch")
+          .start(new MoveBatch(drivers, executor, this::startThread)::runSteps);
+    } else {
+      drivers.forEach(this::startThread);
+    }
+  }
+
+  private Optional<MoveDriver> addDriver(MoveRecord move, MoveObserver observer, Runnable onExit) {
     if (closed) {
-      return;
+      return Optional.empty();
     }
     RunningMove running = movesById.get(move.getId());
     if (running != null) {
       running.exitListeners().add(onExit);
-    } else if (finishedCountsById.containsKey(move.getId())) {
-      Thread.startVirtualThread(onExit);
-    } else {
-      MoveDriver driver = new MoveDriver(move, policy, executor, observer);
-      Thread thread =
-          Thread.ofVirtual().name("move-" + move.getId()).start(() -> runDriver(driver));
-      movesById.put(
-          move.getId(), new RunningMove(driver, thread, new ArrayList<>(List.of(onExit))));
+      return Optional.empty();
     }
+    if (finishedCountsById.containsKey(move.getId())) {
+      Thread.startVirtualThread(onExit);
+      return Optional.empty();
+    }
+    MoveDriver driver = new MoveDriver(move, policy, executor, observer);
+    driver.logStart();
+    movesById.put(
+        move.getId(),
+        new RunningMove(driver, new CountDownLatch(1), new ArrayList<>(List.of(onExit))));
+    return Optional.of(driver);
+  }
+
+  private void startThread(MoveDriver driver) {
+    Thread.ofVirtual().name("move-" + driver.getMove().getId()).start(() -> runDriver(driver));
   }
 
   synchronized long getFinishedCount() {
@@ -118,7 +156,9 @@ final class MoveRegistry implements Closeable {
     getDrivers().forEach(MoveDriver::requestStop);
     Stopwatch stopwatch = Stopwatch.createStarted();
     for (RunningMove move : movesById.values()) {
-      Uninterruptibles.joinUninterruptibly(move.thread(), CLOSE_TIMEOUT.minus(stopwatch.elapsed()));
+      var _ =
+          Uninterruptibles.awaitUninterruptibly(
+              move.stopped(), CLOSE_TIMEOUT.minus(stopwatch.elapsed()));
     }
   }
 
@@ -130,7 +170,9 @@ final class MoveRegistry implements Closeable {
         outcomeListener.accept(driver.getOutcome());
       }
     } finally {
-      removeDriver(driver.getMove().getId(), finished).exitListeners().forEach(Runnable::run);
+      RunningMove running = removeDriver(driver.getMove().getId(), finished);
+      running.stopped().countDown();
+      running.exitListeners().forEach(Runnable::run);
     }
   }
 

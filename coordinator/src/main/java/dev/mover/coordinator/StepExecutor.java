@@ -1,13 +1,16 @@
 package dev.mover.coordinator;
 
+import com.google.common.collect.Lists;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryResult;
+import dev.mover.protocol.ExecuteBatchRequest;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.NamespaceCommand;
+import dev.mover.protocol.TransferBatchRequest;
 import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.protocol.plan.Reply;
 import dev.mover.protocol.plan.Step;
@@ -17,9 +20,11 @@ import dev.mover.runtime.concurrent.RequestBatcher;
 import dev.mover.runtime.failure.Failpoints;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Sends the steps that planners decide. It makes no decision itself. Thread-safe. */
 final class StepExecutor {
@@ -35,10 +40,12 @@ final class StepExecutor {
 
   private final StorageClient storage;
   private final RequestBatcher<DirectoryCommand, DirectoryResult> directory;
+  private final DirectoryClient directoryClient;
   private final String nodeId;
 
   StepExecutor(StorageClient storage, DirectoryClient directory, String nodeId) {
     this.storage = storage;
+    directoryClient = directory;
     this.directory = new RequestBatcher<>(directory::executeAll, BATCH_INTERVAL, MAX_BATCH_SIZE);
     this.nodeId = nodeId;
   }
@@ -60,7 +67,20 @@ final class StepExecutor {
       Failpoints.reach("coordinator.after." + name, getResourceId(step));
       return reply;
     } catch (IOException e) {
-      return new Reply.Failure(describeStep(step) + " failed: " + e.getMessage());
+      return createFailure(step, e.getMessage());
+    }
+  }
+
+  /** Sends {@code steps}, which have one name and one receiver, in one call. */
+  List<Reply> executeBatch(List<Step> steps, Supplier<TransferRoundRequest> roundDefaults) {
+    String name = steps.getFirst().getName();
+    try {
+      reachFailpoints("coordinator.before." + name, steps);
+      List<Reply> replies = sendBatch(steps, roundDefaults);
+      reachFailpoints("coordinator.after." + name, steps);
+      return replies;
+    } catch (IOException e) {
+      return Collections.nCopies(steps.size(), createFailure(steps.getFirst(), e.getMessage()));
     }
   }
 
@@ -122,9 +142,64 @@ final class StepExecutor {
             storage.callBulkMethod(namespace, StorageMethods.INSPECT, request));
       }
       case Step.UpdateDirectory(DirectoryCommand command) ->
-          new Reply.DirectoryReply(
-              directory.sendRequest(command.toBuilder().setActor(nodeId).build()));
+          new Reply.DirectoryReply(directory.sendRequest(addActor(command)));
     };
+  }
+
+  private List<Reply> sendBatch(List<Step> steps, Supplier<TransferRoundRequest> roundDefaults)
+      throws IOException {
+    return switch (steps.getFirst()) {
+      case Step.Execute(String namespace, _) -> sendCommands(namespace, steps);
+      case Step.TransferRound(String namespace, _, long gateTimeoutMillis) -> {
+        TransferBatchRequest request =
+            TransferBatchRequest.newBuilder()
+                .addAllCopies(Lists.transform(steps, step -> ((Step.TransferRound) step).copy()))
+                .setRound(roundDefaults.get().toBuilder().setGateTimeoutMillis(gateTimeoutMillis))
+                .build();
+        yield Lists.transform(
+            storage
+                .callBulkMethod(namespace, StorageMethods.TRANSFER_BATCH, request)
+                .getRoundsList(),
+            Reply.TransferReply::new);
+      }
+      case Step.UpdateDirectory _ ->
+          Lists.transform(
+              directoryClient.executeAll(
+                  Lists.transform(
+                      steps, step -> addActor(((Step.UpdateDirectory) step).command()))),
+              Reply.DirectoryReply::new);
+      default -> throw new IllegalArgumentException(steps.getFirst().getName() + " has no batch");
+    };
+  }
+
+  private List<Reply> sendCommands(String namespace, List<Step> steps) throws IOException {
+    ExecuteBatchRequest request =
+        ExecuteBatchRequest.newBuilder()
+            .addAllCommands(Lists.transform(steps, step -> ((Step.Execute) step).command()))
+            .build();
+    return Lists.transform(
+        storage
+            .callLeader(
+                namespace, StorageMethods.EXECUTE_BATCH, request, StorageClient.FAILOVER_TIMEOUT)
+            .getOutcomesList(),
+        outcome ->
+            outcome.hasResult()
+                ? new Reply.CopyReply(outcome.getResult())
+                : createFailure(steps.getFirst(), outcome.getFailure()));
+  }
+
+  private DirectoryCommand addActor(DirectoryCommand command) {
+    return command.toBuilder().setActor(nodeId).build();
+  }
+
+  private static Reply createFailure(Step step, @Nullable String reason) {
+    return new Reply.Failure(describeStep(step) + " failed: " + reason);
+  }
+
+  private static void reachFailpoints(String name, List<Step> steps) throws IOException {
+    for (Step step : steps) {
+      Failpoints.reach(name, getResourceId(step));
+    }
   }
 
   private CommandResult sendCommand(String namespace, NamespaceCommand command) throws IOException {

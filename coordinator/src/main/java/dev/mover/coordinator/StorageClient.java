@@ -36,6 +36,8 @@ final class StorageClient {
   private static final Set<RpcMethod<?, ?>> MULTIPLEXED_METHODS =
       Set.of(
           StorageMethods.EXECUTE,
+          StorageMethods.EXECUTE_BATCH,
+          StorageMethods.TRANSFER_BATCH,
           StorageMethods.GET_COPIES,
           StorageMethods.TRANSFER_ROUND,
           StorageMethods.INSPECT);

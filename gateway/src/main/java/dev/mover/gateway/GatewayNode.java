@@ -1,6 +1,5 @@
 package dev.mover.gateway;
 
-import dev.mover.gateway.auth.Authors;
 import com.google.common.io.Closer;
 import dev.mover.directory.DirectoryCache;
 import dev.mover.directory.DirectoryClient;
@@ -13,6 +12,7 @@ import dev.mover.gateway.api.resource.NbdEndpoint;
 import dev.mover.gateway.api.resource.RepositoryRenamer;
 import dev.mover.gateway.auth.Authenticator;
 import dev.mover.gateway.auth.Authorizer;
+import dev.mover.gateway.auth.Authors;
 import dev.mover.gateway.auth.Tokens;
 import dev.mover.gateway.http.ConsoleService;
 import dev.mover.gateway.http.HealthService;
@@ -106,7 +106,7 @@ public final class GatewayNode implements Closeable {
     Tokens tokens = new Tokens(secret);
     Authenticator authenticator = new Authenticator(tokens, catalog, clock);
     Authorizer authorizer = new Authorizer(catalog);
-Authors authors = new Authors(topology.getOlderNodes()::isEmpty);
+    Authors authors = new Authors(topology.getOlderNodes()::isEmpty);
     WriteCredentials credentials = new WriteCredentials(secret);
     Router router =
         new Router(
@@ -153,7 +153,10 @@ Authors authors = new Authors(topology.getOlderNodes()::isEmpty);
             audit,
             cache,
             topology,
-            router, authorizer, authors, tokens,
+            router,
+            authorizer,
+            authors,
+            tokens,
             new NbdEndpoint(nbdServer.getAddress(), tlsContext != null),
             clock);
     TlsWarmup warmup =
@@ -209,10 +212,15 @@ Authors authors = new Authors(topology.getOlderNodes()::isEmpty);
   }
 
   private GitService createGitService(
-      Authenticator authenticator, Authorizer authorizer, Authors authors, Router router, SpoolFactory spools) {
+      Authenticator authenticator,
+      Authorizer authorizer,
+      Authors authors,
+      Router router,
+      SpoolFactory spools) {
     PushHandler pushes =
         components.register(
-new PushHandler(router, authorizer, authors, spools, settings.get(Settings.GATEWAY_MAX_PUSH_SIZE)));
+            new PushHandler(
+                router, authorizer, authors, spools, settings.get(Settings.GATEWAY_MAX_PUSH_SIZE)));
     GitService service =
         new GitService(
             authenticator,

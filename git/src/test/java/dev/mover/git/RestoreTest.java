@@ -12,11 +12,15 @@ import dev.mover.protocol.Change;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.UnsyncedReplica;
 import dev.mover.storage.spi.VersionedDigest;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +64,56 @@ class RestoreTest extends RepositoryFixture {
     repository.store.flush();
     pushChange();
     assertThat(restoreAndVerify(false).requestCount).isOne();
+  }
+
+  /** From 512 refs on, they are spooled. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 600})
+  void writtenReplicaOpensAfterARenameAndListsAllItsPaths(int tagCount) throws IOException {
+    pushChange();
+    client.runScript(
+        "seq -f 'create refs/tags/t%%g HEAD' %d | git update-ref --stdin; git push -q --tags origin"
+            .formatted(tagCount));
+    Path incoming = temporaryDirectory.resolve("incoming");
+
+    UnsyncedReplica written =
+        TestRepository.RESOURCE_STORE.writeReplica(
+            incoming, TestRepository.SPEC, new TestSource(repository.store));
+
+    try (Stream<Path> paths = Files.walk(incoming)) {
+      assertThat(written.paths())
+          .containsExactlyInAnyOrderElementsOf(
+              paths.filter(path -> !path.toString().endsWith(".keep")).toList());
+    }
+    Path renamed = Files.move(incoming, temporaryDirectory.resolve("renamed"));
+    try (CopyStore store =
+        TestRepository.RESOURCE_STORE.open(renamed, TestRepository.SPEC).orElseThrow()) {
+      store.verifyInFull();
+      assertThat(store.getVersionedDigest())
+          .isEqualTo(written.state())
+          .isEqualTo(repository.store.getVersionedDigest());
+    }
+    assertThat(new GitClient(renamed).runScript("git fsck --strict && git tag").lines())
+        .hasSize(tagCount);
+  }
+
+  @Test
+  void writtenReplicaRefusesACorruptPackOrRef() throws IOException {
+    pushChange();
+    TestSource corruptPack = new TestSource(repository.store);
+    corruptPack.mutation = bytes -> bytes[bytes.length - 1] ^= 1;
+    TestSource corruptRef = new TestSource(repository.store);
+    corruptRef.mutation =
+        bytes ->
+            bytes[new String(bytes, StandardCharsets.ISO_8859_1).lastIndexOf("heads/") + 6] ^= 1;
+
+    for (TestSource source : List.of(corruptPack, corruptRef)) {
+      Path incoming = temporaryDirectory.resolve(UUID.randomUUID().toString());
+      assertThatThrownBy(
+              () ->
+                  TestRepository.RESOURCE_STORE.writeReplica(incoming, TestRepository.SPEC, source))
+          .isInstanceOf(CorruptCopyException.class);
+    }
   }
 
   @Test

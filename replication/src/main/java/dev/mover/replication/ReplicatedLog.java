@@ -6,6 +6,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 
 /**
  * One member's view of a Raft group. All methods are thread-safe. Blocking methods throw an {@code
@@ -35,6 +36,16 @@ public interface ReplicatedLog<R> extends Closeable {
    * have. It waits while a voter is being removed, and is refused if a holder is no longer a voter.
    */
   R proposeHeldBy(Collection<String> holderIds, ByteString command) throws IOException;
+
+  /**
+   * Proposes {@code commands} in order and returns their results. They share entries, but are not
+   * atomic: after a failure, any prefix of them may have been applied.
+   *
+   * @param holderIds as in {@link #proposeHeldBy}, or empty if all data is in the commands
+   * @param isDeferrable as in {@link #proposeDeferrable}
+   */
+  List<R> proposeAll(Collection<String> holderIds, List<ByteString> commands, boolean isDeferrable)
+      throws IOException;
 
   /**
    * Confirms leadership with a majority (ReadIndex), and waits until every command committed before

@@ -64,6 +64,7 @@ import dev.mover.storage.replica.StorageMetrics;
 import dev.mover.storage.spi.ResourceStore;
 import dev.mover.storage.state.NamespaceState;
 import dev.mover.storage.state.RetainedLog;
+import dev.mover.storage.transfer.BatchRestoreService;
 import dev.mover.storage.transfer.ChangeFeed;
 import dev.mover.storage.transfer.DelayProbes;
 import dev.mover.storage.transfer.RelayService;
@@ -308,6 +309,7 @@ public final class StorageNode implements Closeable {
         new CommandService(group, state, reports, namespaces, retentionTimers);
     StepDispatcher steps = new StepDispatcher(server);
     steps.registerExecute(commands::handleCommand);
+    steps.registerExecuteBatch(commands::handleBatch);
     steps.registerGetCopies(queries::getCopies);
     server.register(StorageMethods.LIST_COPIES, queries::listCopies);
     server.register(StorageMethods.LIST_CHANGED_COPIES, queries::listChangedCopies);
@@ -315,9 +317,14 @@ public final class StorageNode implements Closeable {
     server.register(StorageMethods.LIST_BUSY_COPIES, _ -> busyCopies.listBusyCopies());
     server.register(StorageMethods.READ_BACKUP, queries::readBackup);
     server.register(StorageMethods.LIST_PENDING_DELETIONS, queries::listPendingDeletions);
-    steps.registerTransferRound(
-        new TransferRoundService(group, state, replicas, relays, namespaces, diskSpace)
-            ::handleTransferRound);
+    BatchRestoreService batchRestores = new BatchRestoreService(group, replicas, diskSpace);
+    batchRestores.registerMethods(server);
+    TransferRoundService rounds =
+        new TransferRoundService(
+            group, state, replicas, relays, namespaces, diskSpace, batchRestores);
+    steps.registerTransferRound(rounds::handleTransferRound);
+    steps.registerTransferBatch(rounds::handleTransferBatch);
+
     steps.registerInspect(reports::inspectCopy);
     server.register(StorageMethods.RECONCILE, reconciliation::reconcileNamespace);
     server.register(

@@ -1,11 +1,12 @@
 package dev.mover.cli.api;
 
-import java.util.ArrayList;
-import java.io.IOException;
-import java.util.List;
-import java.util.Optional;
-import java.util.Map;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
 /**
  * Reads one repository's reflog, whose entries are in the API's form.
  *
@@ -42,23 +43,32 @@ public record ReflogClient(ApiClient client, String name, String id) {
     return entries.stream().findFirst();
   }
 
-  /** Delivers the entries from {@code startPosition} up to {@code endPosition} in bounded batches. */
-  public void readRange(long startPosition, long endPosition, BatchConsumer consumer) throws IOException {
+  /**
+   * Delivers the entries from {@code startPosition} up to {@code endPosition} in bounded batches.
+   */
+  public void readRange(long startPosition, long endPosition, BatchConsumer consumer)
+      throws IOException {
     for (long position = startPosition; position < endPosition; position += PAGE_SIZE) {
       long start = position;
       int count = (int) Math.min(PAGE_SIZE, endPosition - start);
       List<JsonNode> entries = new ArrayList<>();
-      visitBefore(start + count, count, entry -> getPosition(entry) >= start && entries.add(entry) && getPosition(entry) > start);
+      visitBefore(
+          start + count,
+          count,
+          entry -> getPosition(entry) >= start && entries.add(entry) && getPosition(entry) > start);
       consumer.acceptBatch(entries.reversed());
     }
   }
 
-  private void visitBefore(long endPosition, int firstLimit, EntryVisitor visitor) throws IOException {
+  private void visitBefore(long endPosition, int firstLimit, EntryVisitor visitor)
+      throws IOException {
     String cursor = Long.toString(endPosition);
     String expectedId = id;
     for (int limit = firstLimit; cursor != null; limit = PAGE_SIZE) {
       JsonNode page =
-          client.get("/repositories/reflog", Map.of("name", name, "id", expectedId, "limit", limit, "cursor", cursor));
+          client.get(
+              "/repositories/reflog",
+              Map.of("name", name, "id", expectedId, "limit", limit, "cursor", cursor));
       for (JsonNode entry : page.path("items")) {
         if (!visitor.visitEntry(entry)) {
           return;

@@ -1,23 +1,24 @@
 package dev.mover.cli.command;
 
-import dev.mover.cli.api.ApiException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.io.IOException;
-import dev.mover.runtime.concurrent.ParallelTasks;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
-import dev.mover.cli.api.ReflogClient;
-import dev.mover.cli.api.ApiClient;
 import com.google.common.primitives.Longs;
+import dev.mover.cli.api.ApiClient;
+import dev.mover.cli.api.ApiException;
+import dev.mover.cli.api.ChangePage;
+import dev.mover.cli.api.ReflogClient;
+import dev.mover.runtime.concurrent.ParallelTasks;
+import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.mover.cli.api.ChangePage;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
 /**
  * Turns the feed's items into the ref updates that a consumer has not received.
  *
@@ -62,14 +63,16 @@ final class ReflogFeed {
       }
       List<String> fields = Splitter.on(' ').splitToList(line);
       feed.lastEntriesById.put(
-          fields.get(0), new DeliveredEntry(Long.parseLong(fields.get(1)), Long.parseLong(fields.get(2))));
+          fields.get(0),
+          new DeliveredEntry(Long.parseLong(fields.get(1)), Long.parseLong(fields.get(2))));
     }
     return Optional.of(feed);
   }
 
   String formatState() {
     StringBuilder lines = new StringBuilder().append(sinceMillis).append('\n');
-    lastEntriesById.forEach((id, entry) -> lines.append(id + " " + entry.position + " " + entry.timeMillis + "\n"));
+    lastEntriesById.forEach(
+        (id, entry) -> lines.append(id + " " + entry.position + " " + entry.timeMillis + "\n"));
     return lines.toString();
   }
 
@@ -78,7 +81,8 @@ final class ReflogFeed {
    *
    * @param readTimeMillis a time before {@code page} was requested
    */
-  void deliverUpdates(ApiClient client, ChangePage page, long readTimeMillis, UpdateConsumer consumer)
+  void deliverUpdates(
+      ApiClient client, ChangePage page, long readTimeMillis, UpdateConsumer consumer)
       throws IOException {
     if (page.findResyncReason().isPresent()) {
       lastEntriesById.clear();
@@ -90,7 +94,8 @@ final class ReflogFeed {
         itemsById.put(item.path("id").asText(), item);
       }
     }
-    ParallelTasks.runAll(List.copyOf(itemsById.values()), CONCURRENCY, item -> deliverItem(client, item, consumer));
+    ParallelTasks.runAll(
+        List.copyOf(itemsById.values()), CONCURRENCY, item -> deliverItem(client, item, consumer));
   }
 
   /** Follows a read that began after {@code readTimeMillis} and reached the end of every log. */
@@ -99,7 +104,8 @@ final class ReflogFeed {
     lastEntriesById.values().removeIf(entry -> entry.timeMillis < sinceMillis);
   }
 
-  private void deliverItem(ApiClient client, JsonNode item, UpdateConsumer consumer) throws IOException {
+  private void deliverItem(ApiClient client, JsonNode item, UpdateConsumer consumer)
+      throws IOException {
     String id = item.path("id").asText();
     ReflogClient reflog = new ReflogClient(client, item.path("name").asText(), id);
     ReflogClient.BatchConsumer delivery =

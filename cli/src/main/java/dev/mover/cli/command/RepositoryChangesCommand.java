@@ -1,12 +1,9 @@
 package dev.mover.cli.command;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Collectors;
-import com.google.common.collect.ImmutableMap;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.cli.BaseCommand;
 import dev.mover.cli.UsageException;
@@ -23,6 +20,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -50,7 +50,9 @@ final class RepositoryChangesCommand extends BaseCommand {
   @Option(names = "--follow", description = "Keep printing changes, also through outages.")
   private boolean follow;
 
-  @Option(names = "--reflog", description = "Also print each ref update, with its old and new value and its subject.")
+  @Option(
+      names = "--reflog",
+      description = "Also print each ref update, with its old and new value and its subject.")
   private boolean printsUpdates;
 
   private String cursor = "";
@@ -72,7 +74,10 @@ final class RepositoryChangesCommand extends BaseCommand {
     }
     String pageCursor = cursor;
     long startMillis = System.currentTimeMillis();
-ChangePage page; do { page = readPage(client, pageCursor, Duration.ZERO); deliverPage(page, startMillis);
+    ChangePage page;
+    do {
+      page = readPage(client, pageCursor, Duration.ZERO);
+      deliverPage(page, startMillis);
       pageCursor = page.getNextPageCursor();
     } while (page.hasMore());
     if (!page.describeUnavailableNamespaces().isEmpty()) {
@@ -84,7 +89,9 @@ ChangePage page; do { page = readPage(client, pageCursor, Duration.ZERO); delive
   private void followChanges(ApiClient client) throws IOException {
     while (true) {
       long startMillis = System.currentTimeMillis();
-ChangePage page; try { page = readPage(client, cursor, FOLLOW_WAIT);
+      ChangePage page;
+      try {
+        page = readPage(client, cursor, FOLLOW_WAIT);
       } catch (IOException e) {
         if (!ApiException.isTransient(e)) {
           throw e;
@@ -93,7 +100,8 @@ ChangePage page; try { page = readPage(client, cursor, FOLLOW_WAIT);
         Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
         continue;
       }
-      deliverPage(page, startMillis); page.describeUnavailableNamespaces()
+      deliverPage(page, startMillis);
+      page.describeUnavailableNamespaces()
           .forEach(message -> getOutput().printNotice("warning: " + message));
       if (!page.hasMore()) {
         Uninterruptibles.sleepUninterruptibly(PAGE_INTERVAL);
@@ -103,19 +111,27 @@ ChangePage page; try { page = readPage(client, cursor, FOLLOW_WAIT);
 
   /** The file's first line is the cursor, and the others are the state of {@link ReflogFeed}. */
   private void loadCursor() throws IOException {
-    List<String> lines = Files.notExists(cursorFile) ? List.of() : Files.readString(cursorFile).strip().lines().toList();
+    List<String> lines =
+        Files.notExists(cursorFile)
+            ? List.of()
+            : Files.readString(cursorFile).strip().lines().toList();
     cursor = lines.isEmpty() ? "" : lines.getFirst();
     if (printsUpdates && lines.size() <= 1) {
-      reflogFeed = new ReflogFeed(lines.isEmpty() ? 0 : Files.getLastModifiedTime(cursorFile).toMillis());
+      reflogFeed =
+          new ReflogFeed(lines.isEmpty() ? 0 : Files.getLastModifiedTime(cursorFile).toMillis());
     } else if (printsUpdates) {
       reflogFeed =
           ReflogFeed.parseState(lines.subList(1, lines.size()))
-              .orElseThrow(() -> new IOException(cursorFile + " is malformed; delete it to start with RESYNC"));
+              .orElseThrow(
+                  () ->
+                      new IOException(
+                          cursorFile + " is malformed; delete it to start with RESYNC"));
     }
   }
 
   /** Prints the page's ref updates, and returns the page. */
-  private ChangePage readPage(ApiClient client, String pageCursor, Duration wait) throws IOException {
+  private ChangePage readPage(ApiClient client, String pageCursor, Duration wait)
+      throws IOException {
     long startMillis = System.currentTimeMillis();
     ChangePage page = ChangePage.read(client, pageCursor, wait);
     if (reflogFeed != null) {
@@ -160,9 +176,10 @@ ChangePage page; try { page = readPage(client, cursor, FOLLOW_WAIT);
     if (reflogFeed != null && !page.hasMore() && page.describeUnavailableNamespaces().isEmpty()) {
       reflogFeed.recordCompleteRead(startMillis);
     }
-    if (!page.getCursor().equals(cursor)) { cursor = page.getCursor();
-    String state = reflogFeed == null ? "" : reflogFeed.formatState();
-    DurableFiles.replace(cursorFile.toAbsolutePath(), (cursor + "\n" + state).getBytes(UTF_8));
+    if (!page.getCursor().equals(cursor)) {
+      cursor = page.getCursor();
+      String state = reflogFeed == null ? "" : reflogFeed.formatState();
+      DurableFiles.replace(cursorFile.toAbsolutePath(), (cursor + "\n" + state).getBytes(UTF_8));
     }
   }
 }

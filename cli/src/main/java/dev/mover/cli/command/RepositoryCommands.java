@@ -1,12 +1,12 @@
 package dev.mover.cli.command;
 
-import java.util.concurrent.atomic.AtomicLong;
-import dev.mover.cli.api.ReflogClient;
-import dev.mover.cli.Converters.CountConverter;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.mover.cli.Converters.CountConverter;
+import dev.mover.cli.api.ReflogClient;
 import dev.mover.cli.api.RequestFields;
 import java.io.IOException;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       RepositoryImportCommand.class,
       RepositoryChangesCommand.class,
-RepositoryPolicyCommand.class,
+      RepositoryPolicyCommand.class,
       RepositoryExportCommands.ExportCommand.class,
       RepositoryExportCommands.UnbundleCommand.class
     },
@@ -83,8 +83,16 @@ final class RepositoryCommands extends ResourceCommands {
   @Command(name = "reflog", description = "List who changed each ref, newest first.")
   void listReflog(
       @Parameters(paramLabel = "NAME") String name,
-      @Option(names = "--ref", paramLabel = "REF", description = "Only this branch or full ref name.") @Nullable String ref,
-      @Option(names = "--limit", paramLabel = "N", converter = CountConverter.class, description = "At most this many entries.")
+      @Option(
+              names = "--ref",
+              paramLabel = "REF",
+              description = "Only this branch or full ref name.")
+          @Nullable String ref,
+      @Option(
+              names = "--limit",
+              paramLabel = "N",
+              converter = CountConverter.class,
+              description = "At most this many entries.")
           @Nullable Integer limit)
       throws IOException {
     String refName = ref == null || ref.startsWith("refs/") ? ref : "refs/heads/" + ref;
@@ -101,10 +109,16 @@ final class RepositoryCommands extends ResourceCommands {
                           consumer.accept(entry);
                           return remainingCount.decrementAndGet() > 0;
                         }),
-            "version", "timeMillis", "subject", "ref", "oldId", "newId");
+            "version",
+            "timeMillis",
+            "subject",
+            "ref",
+            "oldId",
+            "newId");
   }
 
-  @Command( name = "delete",
+  @Command(
+      name = "delete",
       description = "Delete a repository. It can be restored until a sweep purges it.")
   void deleteRepository(@Parameters(paramLabel = "NAME") String name) throws IOException {
     applyAction(

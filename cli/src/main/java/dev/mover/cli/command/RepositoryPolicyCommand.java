@@ -1,15 +1,15 @@
 package dev.mover.cli.command;
 
-import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import dev.mover.cli.BaseCommand;
+import dev.mover.cli.Converters.SizeConverter;
 import dev.mover.cli.api.RequestFields;
 import java.io.IOException;
-import dev.mover.cli.BaseCommand;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Map;
-import dev.mover.cli.Converters.SizeConverter;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(
     name = "policy",
@@ -21,19 +21,31 @@ final class RepositoryPolicyCommand extends BaseCommand {
   @Parameters(paramLabel = "NAME")
   private String name = "";
 
-  @Option(names = "--protect", paramLabel = "PATTERN", description = "Refuse rewinds and deletions of these refs.")
+  @Option(
+      names = "--protect",
+      paramLabel = "PATTERN",
+      description = "Refuse rewinds and deletions of these refs.")
   private @Nullable List<String> protectedPatterns;
 
-  @Option(names = "--hide", paramLabel = "PATTERN", description = "Only an admin token sees or writes these refs.")
+  @Option(
+      names = "--hide",
+      paramLabel = "PATTERN",
+      description = "Only an admin token sees or writes these refs.")
   private @Nullable List<String> hiddenPatterns;
 
-  @Option(names = "--unprotect", paramLabel = "PATTERN", description = "Remove a pattern of --protect.")
+  @Option(
+      names = "--unprotect",
+      paramLabel = "PATTERN",
+      description = "Remove a pattern of --protect.")
   private @Nullable List<String> unprotectedPatterns;
 
   @Option(names = "--unhide", paramLabel = "PATTERN", description = "Remove a pattern of --hide.")
   private @Nullable List<String> unhiddenPatterns;
 
-  @Option(names = "--max-blob-size", paramLabel = "SIZE", converter = SizeConverter.class,
+  @Option(
+      names = "--max-blob-size",
+      paramLabel = "SIZE",
+      converter = SizeConverter.class,
       description = "Refuse a push that adds a larger file; 0 removes the limit.")
   private @Nullable Long maxBlobBytes;
 
@@ -56,6 +68,8 @@ final class RepositoryPolicyCommand extends BaseCommand {
             .add("maxBlobBytes", maxBlobBytes)
             .add("readOnly", readOnly)
             .toMap();
-    getOutput().printDetails(fields.size() == 1 ? connect().get(PATH, fields) : connect().post(PATH, fields));
+    getOutput()
+        .printDetails(
+            fields.size() == 1 ? connect().get(PATH, fields) : connect().post(PATH, fields));
   }
 }

@@ -114,7 +114,7 @@ record BundleChain(Path directory, TemporaryFiles temporaryFiles) implements Exp
         ExportMarker.readTimeMillis(getFile(bundleCount, "time")),
         target.temporaryFiles());
     ExportedMetadata.copyFiles(directory, target.directory(), target.temporaryFiles());
-target.writeRefs(RefSnapshot.ABSENT, snapshot);
+    target.writeRefs(RefSnapshot.ABSENT, snapshot);
     return snapshot;
   }
 

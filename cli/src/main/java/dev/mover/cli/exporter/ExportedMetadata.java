@@ -1,26 +1,28 @@
 package dev.mover.cli.exporter;
 
-import java.io.IOException;
-import java.util.stream.Collectors;
-import org.eclipse.jgit.lib.ObjectId;
-import java.util.List;
-import java.nio.channels.Channels;
-import dev.mover.cli.api.ReflogClient;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.nio.file.Path;
-import dev.mover.runtime.file.DurableFiles;
-import java.util.Optional;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.OutputStream;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.NullNode;
+import dev.mover.cli.api.ReflogClient;
 import dev.mover.runtime.RandomIds;
-import java.nio.file.StandardOpenOption;
+import dev.mover.runtime.file.DurableFiles;
+import dev.mover.runtime.file.JsonFiles;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import dev.mover.runtime.file.JsonFiles;
-import com.fasterxml.jackson.databind.ObjectMapper;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import com.fasterxml.jackson.databind.node.NullNode;
-import java.io.BufferedReader;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.eclipse.jgit.lib.ObjectId;
+
 /**
  * The policy and the reflog of an export. The reflog's file has one entry of the API on each line,
  * oldest first. An update appends to it, and then replaces this record's file.
@@ -36,11 +38,14 @@ public record ExportedMetadata(String hash, JsonNode policy, long reflogBytes, J
   private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final int MAX_BATCH_CHARACTERS = 512 << 10;
   private static final ExportedMetadata NONE =
-      new ExportedMetadata(ObjectId.zeroId().name(), NullNode.getInstance(), 0, NullNode.getInstance());
+      new ExportedMetadata(
+          ObjectId.zeroId().name(), NullNode.getInstance(), 0, NullNode.getInstance());
 
   public static Optional<ExportedMetadata> readFrom(Path directory) throws IOException {
     Path file = directory.resolve(FILE_NAME);
-    return DurableFiles.exists(file) ? Optional.of(JsonFiles.read(file, ExportedMetadata.class)) : Optional.empty();
+    return DurableFiles.exists(file)
+        ? Optional.of(JsonFiles.read(file, ExportedMetadata.class))
+        : Optional.empty();
   }
 
   public long countEntries() {
@@ -48,7 +53,8 @@ public record ExportedMetadata(String hash, JsonNode policy, long reflogBytes, J
   }
 
   /** Delivers the entries from {@code startPosition} on, in batches that fit a request. */
-  public void readEntries(Path directory, long startPosition, ReflogClient.BatchConsumer consumer) throws IOException {
+  public void readEntries(Path directory, long startPosition, ReflogClient.BatchConsumer consumer)
+      throws IOException {
     if (startPosition >= countEntries()) {
       return;
     }
@@ -59,7 +65,8 @@ public record ExportedMetadata(String hash, JsonNode policy, long reflogBytes, J
       for (long position = 0; position < countEntries(); position++) {
         String line = lines.readLine();
         if (line == null) {
-          throw new IOException(file + " is truncated; delete " + FILE_NAME + " to restore only the refs");
+          throw new IOException(
+              file + " is truncated; delete " + FILE_NAME + " to restore only the refs");
         }
         if (position >= startPosition) {
           batch.add(MAPPER.readTree(line));
@@ -74,8 +81,11 @@ public record ExportedMetadata(String hash, JsonNode policy, long reflogBytes, J
     }
   }
 
-  /** Returns whether the files changed. Sends no request if the last listing had the stored hash. */
-  static boolean updateFiles(Path directory, FetchClient source, TemporaryFiles temporaryFiles) throws IOException {
+  /**
+   * Returns whether the files changed. Sends no request if the last listing had the stored hash.
+   */
+  static boolean updateFiles(Path directory, FetchClient source, TemporaryFiles temporaryFiles)
+      throws IOException {
     String hash = source.getListedMetadataHash();
     ExportedMetadata previous = readFrom(directory).orElse(NONE);
     if (hash == null || hash.equals(previous.hash)) {
@@ -99,16 +109,21 @@ public record ExportedMetadata(String hash, JsonNode policy, long reflogBytes, J
     long sizeBytes = base.appendEntries(reflogFile, reflog, endPosition);
     JsonNode policy = source.readPolicy();
     new ExportedMetadata(
-            hash.equals(source.readMetadataHash()) ? hash : "", policy, sizeBytes, newest.orElse(NullNode.getInstance()))
+            hash.equals(source.readMetadataHash()) ? hash : "",
+            policy,
+            sizeBytes,
+            newest.orElse(NullNode.getInstance()))
         .writeTo(directory, temporaryFiles);
     return true;
   }
 
-  static void copyFiles(Path source, Path target, TemporaryFiles temporaryFiles) throws IOException {
+  static void copyFiles(Path source, Path target, TemporaryFiles temporaryFiles)
+      throws IOException {
     // The reflog is read last, so it has every entry that the record counts.
     for (String name : List.of(FILE_NAME, REFLOG_FILE_NAME)) {
       if (DurableFiles.exists(source.resolve(name))) {
-        temporaryFiles.commitFile(Files.copy(source.resolve(name), temporaryFiles.allocatePath()), target.resolve(name));
+        temporaryFiles.commitFile(
+            Files.copy(source.resolve(name), temporaryFiles.allocatePath()), target.resolve(name));
       }
     }
   }
@@ -124,12 +139,19 @@ public record ExportedMetadata(String hash, JsonNode policy, long reflogBytes, J
     if (endPosition < countEntries()) {
       throw new IOException("the reflog lost entries during the export; repeat the command");
     }
-    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      OutputStream output = Channels.newOutputStream(channel.truncate(reflogBytes).position(reflogBytes));
+    try (FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      OutputStream output =
+          Channels.newOutputStream(channel.truncate(reflogBytes).position(reflogBytes));
       reflog.readRange(
           countEntries(),
           endPosition,
-          entries -> output.write(entries.stream().map(entry -> entry + "\n").collect(Collectors.joining()).getBytes(UTF_8)));
+          entries ->
+              output.write(
+                  entries.stream()
+                      .map(entry -> entry + "\n")
+                      .collect(Collectors.joining())
+                      .getBytes(UTF_8)));
       DurableFiles.syncFile(channel, file);
       return channel.size();
     }

@@ -1,13 +1,13 @@
 package dev.mover.cli.exporter;
 
-import dev.mover.cli.api.ReflogClient;
-import dev.mover.git.wire.GitRequests;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import com.google.common.io.CountingInputStream;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.cli.api.ApiClient;
+import dev.mover.cli.api.ReflogClient;
 import dev.mover.cli.api.UploadPackCommands;
+import dev.mover.git.wire.GitRequests;
 import dev.mover.git.wire.PacketLines;
 import java.io.IOException;
 import java.io.InputStream;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class FetchClient {
   private static final String SYMBOLIC_TARGET_PREFIX = "symref-target:";
   private static final String METADATA_ARGUMENT = "ref-prefix " + GitRequests.METADATA_PSEUDO_REF;
-private static final String ERROR_PREFIX = "ERR ";
+  private static final String ERROR_PREFIX = "ERR ";
   private static final String MISSING_OBJECT_PREFIX = ERROR_PREFIX + "upload-pack: not our ref ";
 
   /** A storage node sends keepalives while it prepares a pack. */
@@ -36,7 +36,7 @@ private static final String ERROR_PREFIX = "ERR ";
   private final ApiClient client;
   private final RepositoryIdentity repository;
   private @Nullable CountingInputStream lastPack;
-private @Nullable String listedMetadataHash;
+  private @Nullable String listedMetadataHash;
 
   FetchClient(ApiClient client, RepositoryIdentity repository) {
     this.client = client;
@@ -70,16 +70,18 @@ private @Nullable String listedMetadataHash;
   RefSnapshot listRefs() throws IOException {
     SortedMap<String, ObjectId> refs = new TreeMap<>();
     String headTarget = null;
-    List<String> arguments = List.of("symrefs", "unborn", "ref-prefix HEAD", "ref-prefix refs/", METADATA_ARGUMENT);
-listedMetadataHash = null;
-try (InputStream response = sendCommand("ls-refs", arguments)) {
+    List<String> arguments =
+        List.of("symrefs", "unborn", "ref-prefix HEAD", "ref-prefix refs/", METADATA_ARGUMENT);
+    listedMetadataHash = null;
+    try (InputStream response = sendCommand("ls-refs", arguments)) {
       for (String line = readLine(response); line != null; line = readLine(response)) {
         List<String> fields = Splitter.on(' ').splitToList(line);
         if (fields.getLast().startsWith(SYMBOLIC_TARGET_PREFIX)) {
           headTarget = fields.getLast().substring(SYMBOLIC_TARGET_PREFIX.length());
         } else if (fields.getLast().equals(GitRequests.METADATA_PSEUDO_REF)) {
- listedMetadataHash = fields.getFirst();
- } else { refs.put(fields.getLast(), ObjectId.fromString(fields.getFirst()));
+          listedMetadataHash = fields.getFirst();
+        } else {
+          refs.put(fields.getLast(), ObjectId.fromString(fields.getFirst()));
         }
       }
     }
@@ -137,7 +139,9 @@ try (InputStream response = sendCommand("ls-refs", arguments)) {
     }
   }
 
-  /** Returns the hash of the policy and the reflog at {@link #listRefs}; null before version 0.4.0. */
+  /**
+   * Returns the hash of the policy and the reflog at {@link #listRefs}; null before version 0.4.0.
+   */
   @Nullable String getListedMetadataHash() {
     return listedMetadataHash;
   }
@@ -151,7 +155,8 @@ try (InputStream response = sendCommand("ls-refs", arguments)) {
   }
 
   JsonNode readPolicy() throws IOException {
-    return client.get("/repositories/policy", Map.of("name", repository.name(), "id", repository.id()));
+    return client.get(
+        "/repositories/policy", Map.of("name", repository.name(), "id", repository.id()));
   }
 
   ReflogClient openReflog() {

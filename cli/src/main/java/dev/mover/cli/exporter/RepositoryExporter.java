@@ -266,7 +266,8 @@ public final class RepositoryExporter {
     for (int attemptCount = 1; ; attemptCount++) {
       RefSnapshot previous = target.readSnapshot();
       try {
-        RollbackGuard.UpdateResult update = rollbackGuard.applyUpdate(repository, directory, previous, source);
+        RollbackGuard.UpdateResult update =
+            rollbackGuard.applyUpdate(repository, directory, previous, source);
         Status status = update.isChanged() ? Status.EXPORTED : Status.UNCHANGED;
         return ExportResult.create(repository, output.getPath(repository), status)
             .withCounts(update.snapshot().refs().size(), source.getReceivedBytes());

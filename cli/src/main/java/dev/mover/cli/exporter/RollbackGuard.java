@@ -45,7 +45,10 @@ public record RollbackGuard(ExportDirectory output, Consumer<String> warnings) {
       RepositoryIdentity repository, Path directory, RefSnapshot previous, FetchClient source)
       throws IOException {
     RefSnapshot next = source.listRefs();
-    if (next.equals(previous)) { return new UpdateResult(next, ExportedMetadata.updateFiles(directory, source, output.getTemporaryFiles())); }
+    if (next.equals(previous)) {
+      return new UpdateResult(
+          next, ExportedMetadata.updateFiles(directory, source, output.getTemporaryFiles()));
+    }
     Path epochFile = directory.resolve(EPOCH_FILE_NAME);
     long exportedEpoch = readEpoch(epochFile);
     CopyHistory exported = readHistory(directory);
@@ -83,8 +86,10 @@ public record RollbackGuard(ExportDirectory output, Consumer<String> warnings) {
       current.writeTo(pendingFile, output.getTemporaryFiles());
     }
     // The policy goes first, so that no exported ref lacks the rule that hides it.
-boolean hasNewMetadata = ExportedMetadata.updateFiles(directory, source, output.getTemporaryFiles());
-if (!next.equals(previous)) { output.openTarget(directory).updateSnapshot(previous, next, source);
+    boolean hasNewMetadata =
+        ExportedMetadata.updateFiles(directory, source, output.getTemporaryFiles());
+    if (!next.equals(previous)) {
+      output.openTarget(directory).updateSnapshot(previous, next, source);
     }
     if (!current.equals(exported)) {
       current.writeTo(directory.resolve(HISTORY_FILE_NAME), output.getTemporaryFiles());
@@ -92,7 +97,9 @@ if (!next.equals(previous)) { output.openTarget(directory).updateSnapshot(previo
     Files.deleteIfExists(pendingFile);
     long epoch = shown.path("epoch").asLong();
     if (epoch > exportedEpoch) {
-      output.getTemporaryFiles().replaceFile(epochFile, Long.toString(epoch).getBytes(ISO_8859_1)); } return new UpdateResult(next, hasNewMetadata || !next.equals(previous));
+      output.getTemporaryFiles().replaceFile(epochFile, Long.toString(epoch).getBytes(ISO_8859_1));
+    }
+    return new UpdateResult(next, hasNewMetadata || !next.equals(previous));
   }
 
   /** Refs that are read from {@code directory} afterwards are of this history or a later one. */

@@ -1,19 +1,21 @@
 package dev.mover.cli.importer;
 
-import dev.mover.git.wire.PacketLines;
-import dev.mover.cli.api.ApiException;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.io.IOException;
-import org.eclipse.jgit.lib.ObjectId;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.HashSet;
-import java.util.Base64;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.mover.cli.api.ApiException;
 import dev.mover.cli.api.ReflogClient;
-import java.net.HttpURLConnection;
+import dev.mover.git.wire.PacketLines;
 import dev.mover.protocol.plan.ImportPlanner;
+import dev.mover.protocol.plan.ImportPlanner.Update;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.util.Base64;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import dev.mover.protocol.plan.ImportPlanner.Update;
+import org.eclipse.jgit.lib.ObjectId;
+
 /** Answers the questions of an import that the destination's current refs cannot. */
 record DestinationHistory(ReflogClient reflog) {
   @FunctionalInterface
@@ -31,7 +33,9 @@ record DestinationHistory(ReflogClient reflog) {
           boolean isRewind =
               !update.oldValue().equals(ImportPlanner.ABSENT)
                   && (update.newValue().equals(ImportPlanner.ABSENT)
-                      || !source.isAncestor(ObjectId.fromString(update.oldValue()), ObjectId.fromString(update.newValue())));
+                      || !source.isAncestor(
+                          ObjectId.fromString(update.oldValue()),
+                          ObjectId.fromString(update.newValue())));
           return !(isRewind && rewoundNames.add(update.name()));
         });
     return rewoundNames;
@@ -41,14 +45,17 @@ record DestinationHistory(ReflogClient reflog) {
    * Returns those of {@code names} that had their value in {@code values} after they last had the
    * one in {@code baseline}. A write that a recovery has lost is not in the reflog.
    */
-  Set<String> selectSupersededRefs(Set<String> names, Map<String, String> values, Map<String, String> baseline)
+  Set<String> selectSupersededRefs(
+      Set<String> names, Map<String, String> values, Map<String, String> baseline)
       throws IOException {
     Set<String> supersededNames = new HashSet<>();
     visitUpdates(
         names,
         update ->
             !update.newValue().equals(baseline.getOrDefault(update.name(), ImportPlanner.ABSENT))
-                && !(update.oldValue().equals(values.getOrDefault(update.name(), ImportPlanner.ABSENT))
+                && !(update
+                        .oldValue()
+                        .equals(values.getOrDefault(update.name(), ImportPlanner.ABSENT))
                     && supersededNames.add(update.name())));
     return supersededNames;
   }
@@ -70,7 +77,8 @@ record DestinationHistory(ReflogClient reflog) {
           });
     } catch (ApiException e) {
       // A cluster has no reflogs until its upgrade to version 0.4.0 has ended.
-      if (e.getStatus() != HttpURLConnection.HTTP_NOT_FOUND && e.getStatus() != HttpURLConnection.HTTP_CONFLICT) {
+      if (e.getStatus() != HttpURLConnection.HTTP_NOT_FOUND
+          && e.getStatus() != HttpURLConnection.HTTP_CONFLICT) {
         throw e;
       }
     }

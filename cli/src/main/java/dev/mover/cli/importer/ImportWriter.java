@@ -1,6 +1,5 @@
 package dev.mover.cli.importer;
 
-import java.nio.file.Path;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.mover.git.proto.ImportHeader;
@@ -16,6 +15,7 @@ import dev.mover.protocol.plan.ImportPlanner.Update;
 import dev.mover.runtime.RandomIds;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -141,7 +141,7 @@ final class ImportWriter implements Closeable {
 
   /** Returns whether a client had changed the ref {@code name} at the last load. */
   boolean isChangedByClient(String name) {
-    return clientChangedRefs.containsHash( ImportRequest.hashRefName(name));
+    return clientChangedRefs.containsHash(ImportRequest.hashRefName(name));
   }
 
   /**
@@ -157,9 +157,8 @@ final class ImportWriter implements Closeable {
       return false;
     }
     Baseline base = baseline != null ? baseline : createBaseline(destination);
-    boolean resolvesAll =
-        clientChangedRefs.hasOverflowed() && source.equals(destination);
-    
+    boolean resolvesAll = clientChangedRefs.hasOverflowed() && source.equals(destination);
+
     List<Update> baselineUpdates = new ArrayList<>();
     for (String name : Sets.union(source.keySet(), base.common().keySet())) {
       String value = source.getOrDefault(name, ImportPlanner.ABSENT);
@@ -169,18 +168,23 @@ final class ImportWriter implements Closeable {
           && (resolvesAll
               ? isChangedByClient(name)
               : clientChangedRefs.listsHash(ImportRequest.hashRefName(name)))) {
-        
+
         baselineUpdates.add(new Update(name, commonValue, value));
       }
     }
     if (baselineUpdates.isEmpty()) {
       return false;
     }
-    for (List<Update> part : Lists.partition(baselineUpdates, resolvesAll ? Integer.MAX_VALUE : MAX_RESOLVED_NAME_COUNT)) {
+    for (List<Update> part :
+        Lists.partition(
+            baselineUpdates, resolvesAll ? Integer.MAX_VALUE : MAX_RESOLVED_NAME_COUNT)) {
       RefSet resolved =
           resolvesAll
               ? ClientChangedRefs.ALL_NAMES
-              : RefSet.newBuilder().addAllNameHashes(Lists.transform(part, update -> ImportRequest.hashRefName(update.name()))).build();
+              : RefSet.newBuilder()
+                  .addAllNameHashes(
+                      Lists.transform(part, update -> ImportRequest.hashRefName(update.name())))
+                  .build();
       Baseline pending = base.beginWrite(RandomIds.generateId(), part);
       saveBaseline(pending);
       sendEmptyWrite(pending.pendingWriteId(), resolved);

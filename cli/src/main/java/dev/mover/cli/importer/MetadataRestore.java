@@ -1,16 +1,17 @@
 package dev.mover.cli.importer;
 
-import dev.mover.git.store.GitResourceStore;
-import dev.mover.cli.api.ApiClient;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.IOException;
+import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.api.ReflogClient;
+import dev.mover.cli.api.RequestFields;
 import dev.mover.cli.exporter.ExportedMetadata;
 import dev.mover.git.proto.Policy;
-import java.util.Map;
-import dev.mover.cli.api.RequestFields;
+import dev.mover.git.store.GitResourceStore;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
+
 /**
  * Copies the policy and the reflog of an export, or the policy of a replica, to a repository. It
  * precedes the refs, so no hidden one is ever visible, and can be repeated after an interruption.
@@ -29,11 +30,15 @@ record MetadataRestore(ApiClient client, String name, String resourceId) {
 
   /** A later export may have new hidden refs. Its other rules might undo an operator's changes. */
   void restoreHiddenPatterns(Path directory) throws IOException {
-    addRules(Policy.newBuilder().addAllHiddenPatterns(readPolicy(directory).getHiddenPatternsList()).build());
+    addRules(
+        Policy.newBuilder()
+            .addAllHiddenPatterns(readPolicy(directory).getHiddenPatternsList())
+            .build());
   }
 
   private void restoreReflog(Path directory, ExportedMetadata exported) throws IOException {
-    Optional<JsonNode> newest = new ReflogClient(client, name, resourceId).findLastEntry(Long.MAX_VALUE);
+    Optional<JsonNode> newest =
+        new ReflogClient(client, name, resourceId).findLastEntry(Long.MAX_VALUE);
     if (newest.isPresent() && !newest.get().path("origin").asText().equals("RESTORE")) {
       return; // The restore is complete, or the repository has a history of its own.
     }
@@ -43,7 +48,15 @@ record MetadataRestore(ApiClient client, String name, String resourceId) {
         entries ->
             client.post(
                 "/repositories/reflog/restore",
-                Map.of("name", name, "id", resourceId, "position", ReflogClient.getPosition(entries.getFirst()), "entries", entries)));
+                Map.of(
+                    "name",
+                    name,
+                    "id",
+                    resourceId,
+                    "position",
+                    ReflogClient.getPosition(entries.getFirst()),
+                    "entries",
+                    entries)));
   }
 
   private void addRules(Policy policy) throws IOException {
@@ -62,13 +75,15 @@ record MetadataRestore(ApiClient client, String name, String resourceId) {
   }
 
   private static Policy readPolicy(Path directory) throws IOException {
-    Optional<JsonNode> exported = ExportedMetadata.readFrom(directory).map(ExportedMetadata::policy);
+    Optional<JsonNode> exported =
+        ExportedMetadata.readFrom(directory).map(ExportedMetadata::policy);
     if (exported.isEmpty()) {
       return GitResourceStore.readPolicy(directory);
     }
     JsonNode json = exported.get();
     return Policy.newBuilder()
-        .addAllProtectedPatterns(json.path("protectedRefs").valueStream().map(JsonNode::asText).toList())
+        .addAllProtectedPatterns(
+            json.path("protectedRefs").valueStream().map(JsonNode::asText).toList())
         .addAllHiddenPatterns(json.path("hiddenRefs").valueStream().map(JsonNode::asText).toList())
         .setMaxBlobBytes(json.path("maxBlobBytes").asLong())
         .setIsReadOnly(json.path("readOnly").asBoolean())

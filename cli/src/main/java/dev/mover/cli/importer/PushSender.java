@@ -1,10 +1,9 @@
 package dev.mover.cli.importer;
 
-import dev.mover.git.wire.PushReport;
-import java.util.function.Consumer;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import dev.mover.git.wire.PacketLines;
+import dev.mover.git.wire.PushReport;
 import dev.mover.git.wire.PushRequest;
 import dev.mover.storage.spi.ResourceAccess.RequestBody;
 import java.io.BufferedOutputStream;
@@ -15,6 +14,7 @@ import java.io.OutputStream;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.eclipse.jgit.internal.storage.pack.PackWriter;
@@ -34,11 +34,12 @@ final class PushSender {
   private final Repository source;
   private final PushTarget target;
   private final LongConsumer progress;
-private final Consumer<String> warnings;
+  private final Consumer<String> warnings;
 
-/** {@code progress} receives the size of each block sent. */
-  PushSender(Repository source, PushTarget target, LongConsumer progress, Consumer<String> warnings) {
-this.warnings = warnings;
+  /** {@code progress} receives the size of each block sent. */
+  PushSender(
+      Repository source, PushTarget target, LongConsumer progress, Consumer<String> warnings) {
+    this.warnings = warnings;
     this.source = source;
     this.target = target;
     this.progress = progress;
@@ -112,10 +113,14 @@ this.warnings = warnings;
                   .filter(line -> !line.equals("unpack ok") && !line.startsWith("ok "))
                   .min(Comparator.comparing((String line) -> line.contains("atomic")))
                   .map(PacketLines::decodeText)
-                  .orElse("the status report is incomplete")); }
+                  .orElse("the status report is incomplete"));
+    }
     report.stream()
         .filter(line -> line.startsWith(PushReport.WARNING_PREFIX))
-        .forEach(line -> warnings.accept(PacketLines.decodeText(line.substring(PushReport.WARNING_PREFIX.length()))));
+        .forEach(
+            line ->
+                warnings.accept(
+                    PacketLines.decodeText(line.substring(PushReport.WARNING_PREFIX.length()))));
   }
 
   private static final class ProgressOutputStream extends FilterOutputStream {

@@ -1,10 +1,10 @@
 package dev.mover.cli.importer;
 
-import dev.mover.cli.api.ReflogClient;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.api.ApiException;
+import dev.mover.cli.api.ReflogClient;
 import dev.mover.cli.api.RequestFields;
 import dev.mover.cli.api.UploadPackCommands;
 import dev.mover.cli.exporter.CopyHistory;
@@ -215,8 +215,10 @@ final class RemoteRepository {
       connection.setRequestProperty(ImportRequest.HEADER_NAME, conditions.formatHeaderValue());
       connection.setRequestProperty(
           ImportRequest.RESOLVED_REFS_HEADER_NAME, conditions.formatResolvedRefs());
-      if (isRestore) { connection.setRequestProperty(ImportRequest.RESTORE_HEADER_NAME, "true"); }
-return postPush(connection, request);
+      if (isRestore) {
+        connection.setRequestProperty(ImportRequest.RESTORE_HEADER_NAME, "true");
+      }
+      return postPush(connection, request);
     };
   }
 

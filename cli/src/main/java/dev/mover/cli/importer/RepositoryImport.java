@@ -1,6 +1,5 @@
 package dev.mover.cli.importer;
 
-import java.util.stream.Collectors;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.importer.ImportResult.Status;
 import dev.mover.git.proto.ImportHeader;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
@@ -353,8 +353,9 @@ final class RepositoryImport {
               ? ImportHeader.getDefaultInstance()
               : ImportRequest.createHeader(
                   existing.refs().headTarget(), source.refs().headTarget());
-      writer.restoreMetadata(source.repository().getDirectory().toPath(), existing.refs().values().isEmpty());
-RepositoryTransfer transfer = new RepositoryTransfer(source, options.stageBytes(), warnings);
+      writer.restoreMetadata(
+          source.repository().getDirectory().toPath(), existing.refs().values().isEmpty());
+      RepositoryTransfer transfer = new RepositoryTransfer(source, options.stageBytes(), warnings);
       writer.writeUpdates(
           decision.baseline(),
           updates,
@@ -437,7 +438,12 @@ RepositoryTransfer transfer = new RepositoryTransfer(source, options.stageBytes(
     if (baseline == null && options.adopt() && writer.getLastWriteId().isEmpty()) {
       checkAdoptedHistory(source, decision, writer);
     }
-    if (!decision.conflictingNames().isEmpty() && baseline != null && !options.adopt() && writer.isSourceOwnExport()) { decision = resolveExportConflicts(source, decision, baseline, writer); }
+    if (!decision.conflictingNames().isEmpty()
+        && baseline != null
+        && !options.adopt()
+        && writer.isSourceOwnExport()) {
+      decision = resolveExportConflicts(source, decision, baseline, writer);
+    }
     if (!decision.conflictingNames().isEmpty()) {
       throw new IOException(
           "repository %s already exists with different refs, and was not changed: %s changed in both the source and mover; give each the same value on both sides and repeat the command"
@@ -459,7 +465,8 @@ RepositoryTransfer transfer = new RepositoryTransfer(source, options.stageBytes(
   }
 
   /** Before the first import, only the reflog tells a ref that is behind from a rewound one. */
-  private void checkAdoptedHistory(SourceRepository source, Decision decision, ImportWriter writer) throws IOException {
+  private void checkAdoptedHistory(SourceRepository source, Decision decision, ImportWriter writer)
+      throws IOException {
     Set<String> names = decision.updates().stream().map(Update::name).collect(Collectors.toSet());
     Set<String> rewoundNames = writer.openHistory().selectRewoundRefs(names, source);
     if (!rewoundNames.isEmpty()) {
@@ -474,15 +481,23 @@ RepositoryTransfer transfer = new RepositoryTransfer(source, options.stageBytes(
    * therefore changed alone. The reflog shows that. So does the history of the exported copy, also
    * for HEAD, unless the destination lacks the object and so has lost writes.
    */
-  private Decision resolveExportConflicts(SourceRepository export, Decision decision, Baseline baseline, ImportWriter writer) throws IOException {
+  private Decision resolveExportConflicts(
+      SourceRepository export, Decision decision, Baseline baseline, ImportWriter writer)
+      throws IOException {
     Set<String> supersededNames =
-        writer.openHistory().selectSupersededRefs(Set.copyOf(decision.conflictingNames()), export.refs().toValueMap(), baseline.common());
+        writer
+            .openHistory()
+            .selectSupersededRefs(
+                Set.copyOf(decision.conflictingNames()),
+                export.refs().toValueMap(),
+                baseline.common());
     boolean hasSameHistory = remote.hasExportedHistory(export.exportHistory());
     List<String> keptNames = new ArrayList<>(decision.keptNames());
     List<String> conflictingNames = new ArrayList<>();
     for (String refName : decision.conflictingNames()) {
       ObjectId id = export.refs().values().get(refName);
-      if (supersededNames.contains(refName) || (hasSameHistory && (id == null || remote.hasAnyCommit(Set.of(id))))) {
+      if (supersededNames.contains(refName)
+          || (hasSameHistory && (id == null || remote.hasAnyCommit(Set.of(id))))) {
         keptNames.add(refName);
       } else {
         conflictingNames.add(refName);

@@ -120,13 +120,15 @@ final class RepositoryImporter {
             return inspection;
           }
           Set<String> warnings = new LinkedHashSet<>(inspection.warnings());
-try (SourceRepository repository = SourceRepository.open(Path.of(inspection.path()))) {
+          try (SourceRepository repository = SourceRepository.open(Path.of(inspection.path()))) {
             if (client == null
                 || names == null
                 || new RepositoryImport(
                         inspection.toSource(), client, names, options, _ -> {}, _ -> {})
                     .checkPendingUpdates(repository)) {
-              new RepositoryTransfer(repository, options.stageBytes(), warnings::add).runDryRun(); } return inspection.withWarnings(warnings);
+              new RepositoryTransfer(repository, options.stageBytes(), warnings::add).runDryRun();
+            }
+            return inspection.withWarnings(warnings);
           } catch (IOException | RuntimeException e) {
             return inspection.withError(ErrorMessages.describe(e));
           }

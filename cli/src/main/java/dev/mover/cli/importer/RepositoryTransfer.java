@@ -1,6 +1,5 @@
 package dev.mover.cli.importer;
 
-import java.util.function.Consumer;
 import static dev.mover.git.wire.ImportRequest.CHECKPOINT_PREFIX;
 
 import dev.mover.protocol.plan.ImportPlanner;
@@ -11,6 +10,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -44,10 +44,10 @@ final class RepositoryTransfer {
 
   private final SourceRepository source;
   private final long stageBytes;
-private final Consumer<String> warnings;
+  private final Consumer<String> warnings;
 
   RepositoryTransfer(SourceRepository source, long stageBytes, Consumer<String> warnings) {
-this.warnings = warnings;
+    this.warnings = warnings;
     this.source = source;
     this.stageBytes = stageBytes;
   }

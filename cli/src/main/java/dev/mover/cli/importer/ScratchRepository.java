@@ -1,11 +1,11 @@
 package dev.mover.cli.importer;
 
-import dev.mover.git.proto.ImportHeader;
-import dev.mover.git.proto.Author;
 import com.google.common.hash.Hashing;
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
+import dev.mover.git.proto.Author;
+import dev.mover.git.proto.ImportHeader;
 import dev.mover.git.proto.WriteHeader;
 import dev.mover.git.store.GitResourceStore;
 import dev.mover.git.wire.GitRequests;
@@ -52,7 +52,11 @@ final class ScratchRepository implements PushTarget, PayloadFiles, Closeable {
   public InputStream sendPush(RequestBody request) throws IOException {
     Path requestFile = directory.resolve("request");
     try (OutputStream output = Files.newOutputStream(requestFile)) {
-      GitRequests.encodeImport(Author.newBuilder().setIsAdmin(true).build(), ImportHeader.getDefaultInstance(), request).writeTo(output);
+      GitRequests.encodeImport(
+              Author.newBuilder().setIsAdmin(true).build(),
+              ImportHeader.getDefaultInstance(),
+              request)
+          .writeTo(output);
     }
     ByteString outcome = applyWrite(requestFile);
     ByteString.Output report = ByteString.newOutput();

@@ -126,9 +126,11 @@ record SourceRepository(
     return currentId != null && isAncestor(id, currentId);
   }
 
-  /** Returns whether the source has {@code id}, and {@code currentId} equals it or descends from it. */
+  /**
+   * Returns whether the source has {@code id}, and {@code currentId} equals it or descends from it.
+   */
   boolean isAncestor(ObjectId id, ObjectId currentId) throws IOException {
-  if (!repository.getObjectDatabase().has(id)) {
+    if (!repository.getObjectDatabase().has(id)) {
       return false;
     }
     try (ObjectReader walkReader = new CanonicalObjectReader(repository.newObjectReader());

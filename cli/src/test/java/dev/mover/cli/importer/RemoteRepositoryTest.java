@@ -20,7 +20,8 @@ final class RemoteRepositoryTest {
       URI url = URI.create("http://localhost:" + silent.getLocalPort());
       RemoteRepository remote =
           new RemoteRepository(new ApiClient(List.of(url), "token"), "web", Duration.ofMillis(10));
-      PushTarget target = remote.createImportTarget(ImportRequest.parse("id,,write,,", null), false);
+      PushTarget target =
+          remote.createImportTarget(ImportRequest.parse("id,,write,,", null), false);
       String message = "no response from gateway";
 
       assertThatThrownBy(remote::listRefs).hasMessageContaining(message);

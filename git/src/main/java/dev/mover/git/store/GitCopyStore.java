@@ -46,7 +46,7 @@ import org.slf4j.LoggerFactory;
 /** One open replica of a repository. */
 final class GitCopyStore implements BufferingCopyStore, RebuildableCopyStore {
   private static final Logger LOG = LoggerFactory.getLogger(GitCopyStore.class);
-  private static final int TRANSFER_BYTES_PER_REF = 72;
+
   private static final int OVERHEAD_BYTES = 4 << 10;
   private static final int MAX_SNAPSHOT_MEMORY_BYTES = 1 << 20;
 
@@ -82,10 +82,7 @@ final class GitCopyStore implements BufferingCopyStore, RebuildableCopyStore {
 
   @Override
   public long getSizeBytes() {
-    RepositoryState state = applied.getState();
-    return state.packs().stream().mapToLong(StoredPack::getSizeBytes).sum()
-        + state.getMemoryPackBytes()
-        + (long) TRANSFER_BYTES_PER_REF * state.refState().refs().getRefCount();
+    return applied.getState().getSizeBytes();
   }
 
   @Override

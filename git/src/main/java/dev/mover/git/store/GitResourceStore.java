@@ -16,6 +16,7 @@ import dev.mover.storage.spi.ResourceStore;
 import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SavedReplicas;
 import dev.mover.storage.spi.SnapshotSource;
+import dev.mover.storage.spi.UnsyncedReplica;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -86,6 +87,13 @@ public final class GitResourceStore implements ResourceStore {
       Path directory, ResourceSpec spec, SnapshotSource source, boolean recheckExisting)
       throws IOException {
     return restoreStore(directory, source, recheckExisting, /* isReversible= */ false);
+  }
+
+  @Override
+  public UnsyncedReplica writeReplica(Path directory, ResourceSpec spec, SnapshotSource source)
+      throws IOException {
+    return new RepositoryRestore(new RepositoryFiles(directory), source, /* isReversible= */ false)
+        .writeReplica();
   }
 
   /** Only a crash interrupts the part that needs a rollback, so {@link #open} performs that. */

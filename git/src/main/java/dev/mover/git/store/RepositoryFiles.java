@@ -172,17 +172,8 @@ final class RepositoryFiles {
   /** See {@link RefFiles#createFiles} for {@code spooledRefs}. */
   void initialize(RepositoryState state, boolean verifyRefs, @Nullable Path spooledRefs)
       throws IOException {
-    List<Path> paths = new ArrayList<>(refFiles.createFiles(state.refState(), spooledRefs));
-    packs.markKept(state.packs());
-    paths.add(Files.writeString(directory.resolve("config"), CONFIG));
-    paths.add(stateFile.createEmptyFile());
-    paths.addAll(Lists.transform(PackDirectory.listFiles(state.packs()), packs::getPath));
-    Collections.addAll(
-        paths,
-        packs.getDirectory(),
-        DurableFiles.getParent(packs.getDirectory()),
-        directory,
-        DurableFiles.getParent(directory));
+    List<Path> paths = createFiles(state, spooledRefs);
+    Collections.addAll(paths, stateFile.createEmptyFile(), DurableFiles.getParent(directory));
     Manifest newManifest = state.toManifest();
     if (verifyRefs) {
       // A read updates the inode's access time, which after the sync would cost another write.
@@ -193,6 +184,28 @@ final class RepositoryFiles {
     stateFile.appendFirstRecord(newManifest);
     manifest = newManifest;
     stateFile.markCompleted(newManifest);
+  }
+
+  /** Like {@link #initialize}, but in no order. Returns the paths that the caller syncs. */
+  List<Path> writeUnsyncedFiles(RepositoryState state, @Nullable Path spooledRefs)
+      throws IOException {
+    List<Path> paths = createFiles(state, spooledRefs);
+    Manifest newManifest = state.toManifest();
+    new RefVerifier(refFiles, newManifest).verifyRefs(state.refState().refs());
+    paths.add(stateFile.createCompletedFile(newManifest));
+    return paths;
+  }
+
+  /** Writes all but the packs and the state file, and returns the paths to sync. */
+  private List<Path> createFiles(RepositoryState state, @Nullable Path spooledRefs)
+      throws IOException {
+    List<Path> paths = new ArrayList<>(refFiles.createFiles(state.refState(), spooledRefs));
+    packs.markKept(state.packs());
+    paths.add(Files.writeString(directory.resolve("config"), CONFIG));
+    paths.addAll(Lists.transform(PackDirectory.listFiles(state.packs()), packs::getPath));
+    Collections.addAll(
+        paths, packs.getDirectory(), DurableFiles.getParent(packs.getDirectory()), directory);
+    return paths;
   }
 
   /** Performs steps 1 and 2. {@code updates} are the net ref changes since the last commit. */

@@ -22,6 +22,7 @@ import dev.mover.runtime.failure.Failpoints;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.SavedReplicas;
 import dev.mover.storage.spi.SnapshotSource;
+import dev.mover.storage.spi.UnsyncedReplica;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.FileOutputStream;
@@ -51,6 +52,11 @@ final class RepositoryRestore {
   /** Fewer refs are received on the heap, where they take about 1 MiB with the longest names. */
   private static final int MIN_SPOOLED_REF_COUNT = 512;
 
+  @FunctionalInterface
+  private interface Step<T> {
+    T runStep() throws IOException;
+  }
+
   private final RepositoryFiles files;
   private final PackDirectory packs;
   private final SnapshotSource source;
@@ -71,8 +77,23 @@ final class RepositoryRestore {
 
   /** The caller takes ownership of the result's ref pages. */
   RepositoryState restoreReplica(boolean recheckExisting) throws IOException {
+    return discardSpoolOnFailure(() -> copySnapshot(recheckExisting));
+  }
+
+  /** See {@link ResourceStore#writeReplica}. */
+  UnsyncedReplica writeReplica() throws IOException {
+    return discardSpoolOnFailure(
+        () -> {
+          RepositoryState state = fetchContent(Set.of(), /* ignoresProof= */ false);
+          List<Path> paths = files.writeUnsyncedFiles(state, getSpooledRefs());
+          state.refState().refs().releasePages();
+          return new UnsyncedReplica(state.versionedDigest(), state.getSizeBytes(), paths);
+        });
+  }
+
+  private <T> T discardSpoolOnFailure(Step<T> step) throws IOException {
     try {
-      return copySnapshot(recheckExisting);
+      return step.runStep();
     } catch (UncheckedIOException e) {
       IOException cause = Objects.requireNonNull(e.getCause());
       discardSpool(cause);
@@ -113,13 +134,9 @@ final class RepositoryRestore {
     Set<String> heldPackIds = packs.listPackIds();
     Set<String> verifiedPackIds = recheckExisting ? Set.of() : readVerifiedPackIds();
     completePackIds.addAll(verifiedPackIds);
-    RepositoryState state = fetchOverview(heldPackIds);
-    new PackDownload(packs, source)
-        .fetchPacks(selectPacks(state.packs(), id -> !completePackIds.contains(id)), heldPackIds);
-    packs.verifySizes(state.packs());
-    state = proveConnectivity(state, recheckExisting);
-    Failpoints.reach("git.restore.packsReceived");
-    Path spooledRefs = refPager == null ? null : refPager.getPath();
+    RepositoryState state = fetchContent(heldPackIds, recheckExisting);
+    Path spooledRefs = getSpooledRefs();
+
     MetadataUndo undo =
         isReversible && files.readManifest() != null ? new MetadataUndo(files) : null;
     if (directoryExisted) {
@@ -146,6 +163,24 @@ final class RepositoryRestore {
       packs.deletePacksExcept(state.packs());
     }
     return state;
+  }
+
+  /** Returns the source's state once its packs are written, verified and connected. */
+  private RepositoryState fetchContent(Set<String> heldPackIds, boolean ignoresProof)
+      throws IOException {
+    RepositoryState state = fetchOverview(heldPackIds);
+    if (inlinePacks.size() < state.packs().size()) {
+      new PackDownload(packs, source)
+          .fetchPacks(selectPacks(state.packs(), id -> !completePackIds.contains(id)), heldPackIds);
+      packs.verifySizes(state.packs());
+    }
+    state = proveConnectivity(state, ignoresProof);
+    Failpoints.reach("git.restore.packsReceived");
+    return state;
+  }
+
+  private @Nullable Path getSpooledRefs() {
+    return refPager == null ? null : refPager.getPath();
   }
 
   private Set<String> readVerifiedPackIds() throws IOException {

@@ -56,6 +56,8 @@ record RepositoryState(
           PROVEN,
           WalkResults.ofWalkedPacks(List.of()));
 
+  private static final int TRANSFER_BYTES_PER_REF = 72;
+
   static RepositoryState fromManifest(Manifest manifest, RefTable refs, PackDirectory directory) {
     Head head = manifest.getHead();
     return new RepositoryState(
@@ -144,6 +146,13 @@ record RepositoryState(
 
   List<Pack> listMemoryPacks() {
     return memoryPacks.stream().flatMap(view -> view.getPacks().stream()).toList();
+  }
+
+  /** Returns the approximate size of a snapshot. */
+  long getSizeBytes() {
+    return packs.stream().mapToLong(StoredPack::getSizeBytes).sum()
+        + getMemoryPackBytes()
+        + (long) TRANSFER_BYTES_PER_REF * refState.refs().getRefCount();
   }
 
   long getMemoryPackBytes() {

@@ -1,5 +1,6 @@
 package dev.mover.git.store;
 
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.CodedOutputStream;
@@ -109,6 +110,15 @@ final class StateFile {
     validBytes = 0;
     lastChecksum = 0;
     return Files.write(path, new byte[0]);
+  }
+
+  /** Creates the file with a completed record but without an fsync, and returns its path. */
+  Path createCompletedFile(Manifest manifest) throws IOException {
+    byte[] record = encodeFrame(0, wrapManifest(manifest));
+    setLastFrame(0, record);
+    byte[] mark = encodeFrame(lastChecksum, StateRecord.getDefaultInstance());
+    setLastFrame(validBytes, mark);
+    return Files.write(path, Bytes.concat(record, mark));
   }
 
   /** Everything that {@code manifest} describes must be durable, as must the file's name. */

@@ -8,6 +8,7 @@ import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.ImportRecord;
 import dev.mover.protocol.NamespaceCommand;
+import dev.mover.protocol.NamespaceCommandOrBuilder;
 import dev.mover.protocol.Route;
 import java.util.Comparator;
 import java.util.List;
@@ -164,6 +165,15 @@ public final class Copies {
   /** Returns the result that {@code command} has if it is the next entry for {@code copy}. */
   public static CommandResult predictResult(CopyRecord copy, NamespaceCommand command) {
     return new CopyTransitions(copy).applyCommand(command);
+  }
+
+  /** Returns whether {@code command} is a step of a move that needs no pause. */
+  public static boolean isBatchable(NamespaceCommandOrBuilder command) {
+    return command.hasPin()
+        || command.hasStage()
+        || command.hasSeal()
+        || command.hasActivate()
+        || command.hasRetire();
   }
 
   /** Returns the changes that {@code command} adds to its copy if its guard holds. */

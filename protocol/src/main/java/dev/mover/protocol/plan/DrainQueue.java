@@ -24,7 +24,7 @@ final class DrainQueue {
   static final long MOVE_COST_BYTES = 1 << 20;
 
   /** A larger copy does not fit the first answer of its snapshot, which a run shares. */
-  private static final long MAX_RUN_RESOURCE_BYTES = 448 << 10;
+  static final long MAX_RUN_RESOURCE_BYTES = 448 << 10;
 
   /** A resource with more than this fraction of the remaining bytes risks being the tail. */
   private static final double CRITICAL_SIZE_FRACTION = 1.0 / 128;

@@ -159,6 +159,11 @@ public final class DrainScheduler {
     return List.of();
   }
 
+  /** Returns whether the moves of {@code run} are small enough to share their transfer. */
+  public static boolean isBatch(List<DirectoryCommand> run) {
+    return run.getFirst().getBeginMove().getSizeBytes() <= DrainQueue.MAX_RUN_RESOURCE_BYTES;
+  }
+
   /** Takes the pieces that the source has sent. Call this four times a second. */
   public void recordSentPieces(SentPieces pieces) {
     byteWindow.recordSentPieces(pieces, destinations.getPermittedCount());

@@ -3,9 +3,6 @@ package dev.mover.protocol.plan;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.NamespaceCommand;
-import java.util.Locale;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** One request of a coordinator. Each is safe under any delay, duplication and reordering. */
 public sealed interface Step {
@@ -45,8 +42,14 @@ public sealed interface Step {
   }
 
   private static String formatOperation(Enum<?> operation) {
-    return Stream.of(operation.name().split("_"))
-        .map(word -> word.charAt(0) + word.substring(1).toLowerCase(Locale.ROOT))
-        .collect(Collectors.joining());
+    StringBuilder name = new StringBuilder();
+    char previous = '_';
+    for (char current : operation.name().toCharArray()) {
+      if (current != '_') {
+        name.append(previous == '_' ? current : Character.toLowerCase(current));
+      }
+      previous = current;
+    }
+    return name.toString();
   }
 }

@@ -46,7 +46,7 @@ public final class Convergence {
     return transferredBytes;
   }
 
-  synchronized void addTransferredBytes(long byteCount) {
+  public synchronized void addTransferredBytes(long byteCount) {
     transferredBytes += byteCount;
   }
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * verified:    FetchChanges → Propose(Append) → ReadReplica
- * unverified:  CopyInBulk → FetchChanges → Propose(Verify) → ReadReplica
+ * unverified:  CopyInBulk → FetchChanges → Propose(Verify) → [ReadReplica]
  * </pre>
  *
  * If the source no longer retains the changes, Propose(Restage) follows FetchChanges instead, and
@@ -129,7 +129,8 @@ public final class TransferRoundProcedure {
       acceptRestage(nowNanos);
     } else if (result.getRejection().isEmpty()) {
       convergence.addTransferredBytes(changes.getRange().getSerializedSize());
-      action = new Action.ReadReplica();
+      // Without changes, planVerify has compared the digest of every member.
+      action = changes.getRange().getChangesCount() == 0 ? null : new Action.ReadReplica();
     } else {
       acceptFailure(TransferFailure.createTransient(result.getRejection()));
     }

@@ -45,6 +45,7 @@ import dev.mover.runtime.concurrent.PeriodicTask;
 import dev.mover.runtime.time.IdleBackoff;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -145,26 +146,66 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
     return handover.proposeHeldBy(holderIds, () -> proposeDeferrable(command));
   }
 
+  @Override
+  public List<R> proposeAll(
+      Collection<String> holderIds, List<ByteString> commands, boolean isDeferrable)
+      throws IOException {
+    return holderIds.isEmpty()
+        ? commitCommands(commands, !isDeferrable)
+        : handover.proposeHeldBy(holderIds, () -> commitCommands(commands, !isDeferrable));
+  }
+
   private R commitCommand(ByteString command, boolean urgent) throws IOException {
+    return commitCommands(List.of(command), urgent).getFirst();
+  }
+
+  private List<R> commitCommands(List<ByteString> commands, boolean urgent) throws IOException {
     RaftMember member = getRunning().member();
     checkLogSpace(RpcException.Status.UNAVAILABLE);
-    CompletableFuture<R> result = proposals.addCommand(command, urgent);
-    if (!proposals.isAppendScheduled()) {
-      member.wakeUp();
+    List<CompletableFuture<R>> proposed = new ArrayList<>(commands.size());
+    try {
+      for (ByteString command : commands) {
+        proposed.add(proposals.addCommand(command, urgent));
+      }
+    } catch (RpcException e) {
+      throw proposed.isEmpty() ? e : createPartialFailure(e);
+    } finally {
+      if (!proposals.isAppendScheduled()) {
+        member.wakeUp();
+      }
     }
     if (context.lifecycle().isStopped()) {
       throw new RpcException(
           RpcException.Status.DISCONNECTED, "the member stopped during the proposal");
     }
     long startNanos = System.nanoTime();
-    if (!Futures.awaitCompletion(result, hedgeDelay.getDelay())) {
+    if (!proposed.isEmpty()
+        && !Futures.awaitCompletion(proposed.getLast(), hedgeDelay.getDelay())) {
       member.hedgeEntries();
     }
-    R commandResult =
-        awaitWithChecks(
-            result, "the proposal", () -> checkLogSpace(RpcException.Status.DISCONNECTED));
-    hedgeDelay.recordCommit(System.nanoTime() - startNanos);
-    return commandResult;
+
+    List<R> results = new ArrayList<>(commands.size());
+    try {
+      for (CompletableFuture<R> result : proposed) {
+        results.add(
+            awaitWithChecks(
+                result, "the proposal", () -> checkLogSpace(RpcException.Status.DISCONNECTED)));
+      }
+    } catch (RpcException e) {
+      throw results.isEmpty() ? e : createPartialFailure(e);
+    }
+    if (results.size() == 1) {
+      hedgeDelay.recordCommit(System.nanoTime() - startNanos);
+    }
+    return results;
+  }
+
+  /** The status of {@code cause} may say that the request had no effect. */
+  private static RpcException createPartialFailure(RpcException cause) {
+    return new RpcException(
+        RpcException.Status.DISCONNECTED,
+        "only some of the commands were proposed: " + cause.getMessage(),
+        cause);
   }
 
   /** Waits for {@code result}, unless {@code check}, which runs periodically, throws. */

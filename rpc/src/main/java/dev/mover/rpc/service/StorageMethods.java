@@ -8,6 +8,8 @@ import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyIds;
 import dev.mover.protocol.CopyRecords;
+import dev.mover.protocol.ExecuteBatchRequest;
+import dev.mover.protocol.ExecuteBatchResponse;
 import dev.mover.protocol.HandoverRequest;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
@@ -23,6 +25,8 @@ import dev.mover.protocol.ReconcileRequest;
 import dev.mover.protocol.ReconcileResponse;
 import dev.mover.protocol.SentPieces;
 import dev.mover.protocol.StorageReport;
+import dev.mover.protocol.TransferBatchRequest;
+import dev.mover.protocol.TransferBatchResponse;
 import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.WriteRequest;
@@ -34,6 +38,16 @@ public final class StorageMethods {
   /** Proposes any command but Write, Verify and Append. Repeating a command is harmless. */
   public static final RpcMethod<NamespaceCommand, CommandResult> EXECUTE =
       new RpcMethod<>("storage.execute", NamespaceCommand.parser(), CommandResult.parser());
+
+  /** Needs feature level 4. */
+  public static final RpcMethod<ExecuteBatchRequest, ExecuteBatchResponse> EXECUTE_BATCH =
+      new RpcMethod<>(
+          "storage.executeBatch", ExecuteBatchRequest.parser(), ExecuteBatchResponse.parser());
+
+  /** Needs feature level 4, also in the source. Returns when the round has ended. */
+  public static final RpcMethod<TransferBatchRequest, TransferBatchResponse> TRANSFER_BATCH =
+      new RpcMethod<>(
+          "storage.transferBatch", TransferBatchRequest.parser(), TransferBatchResponse.parser());
 
   /** Reads records linearizably, in the order of the ids. */
   public static final RpcMethod<CopyIds, CopyRecords> GET_COPIES =

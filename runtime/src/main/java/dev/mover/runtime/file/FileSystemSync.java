@@ -39,6 +39,9 @@ final class FileSystemSync {
    */
   private static final long ROUND_INTERVAL_NANOS = Duration.ofMillis(125).toNanos();
 
+  /** A node with a share of a drain gets a batch of replicas only every few seconds. */
+  private static final Duration LARGE_REQUEST_PERIOD = Duration.ofSeconds(5);
+
   private static final Duration ROUND_TIMEOUT = Duration.ofSeconds(3);
 
   private final RateLimiter fsyncLimiter = RateLimiter.create(MAX_FSYNCS_PER_SECOND);
@@ -111,7 +114,15 @@ final class FileSystemSync {
 
   /** Counts {@code pathCount} paths to flush, and returns whether they should share a round. */
   synchronized boolean recordDemand(int pathCount) {
-    return policy.recordDemand(pathCount, !fsyncLimiter.tryAcquire(pathCount), System.nanoTime());
+    long nowNanos = System.nanoTime();
+    // The limiter would grant any one request, and charge it to later ones.
+    boolean isLarge = pathCount > MAX_FSYNCS_PER_SECOND;
+    boolean usesRound =
+        policy.recordDemand(pathCount, isLarge || !fsyncLimiter.tryAcquire(pathCount), nowNanos);
+    if (isLarge) {
+      policy.extendBusyPeriod(nowNanos + LARGE_REQUEST_PERIOD.toNanos());
+    }
+    return usesRound;
   }
 
   /** Sends every later caller back to fsync. */

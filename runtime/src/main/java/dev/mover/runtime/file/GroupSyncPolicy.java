@@ -59,12 +59,18 @@ final class GroupSyncPolicy {
       usesRounds = false;
     }
     if (exceedsFsyncRate) {
-      busyUntilNanos = nowNanos + BUSY_PERIOD_NANOS;
+      extendBusyPeriod(nowNanos + BUSY_PERIOD_NANOS);
     }
     if (!usesRounds && nowNanos - busyUntilNanos < 0) {
       fsyncCount += pathCount;
       usesRounds = dirtyBytes.getAsLong() <= MAX_NEGLIGIBLE_BYTES + fsyncCount * FSYNC_COST_BYTES;
     }
     return usesRounds;
+  }
+
+  void extendBusyPeriod(long endNanos) {
+    if (endNanos - busyUntilNanos > 0) {
+      busyUntilNanos = endNanos;
+    }
   }
 }

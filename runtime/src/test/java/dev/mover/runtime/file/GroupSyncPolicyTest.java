@@ -12,6 +12,15 @@ class GroupSyncPolicyTest {
   private final GroupSyncPolicy policy = new GroupSyncPolicy(() -> dirtyBytes, 0);
 
   @Test
+  void extendedPeriodAddsUpRequestsThatAreSecondsApart() {
+    dirtyBytes += 1000 * FSYNC_COST_BYTES;
+    assertThat(policy.recordDemand(600, true, 0)).isFalse();
+    policy.extendBusyPeriod(5 * BUSY_PERIOD_NANOS);
+    assertThat(policy.recordDemand(1, true, 0)).isFalse();
+    assertThat(policy.recordDemand(600, true, 3 * BUSY_PERIOD_NANOS)).isTrue();
+  }
+
+  @Test
   void roundsLastForTheBusyPeriod() {
     assertThat(policy.recordDemand(1, false, 0)).isFalse();
     assertThat(policy.recordDemand(1, true, 0)).isTrue();

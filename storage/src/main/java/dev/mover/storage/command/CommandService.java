@@ -1,10 +1,13 @@
 package dev.mover.storage.command;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.Digest;
+import dev.mover.protocol.ExecuteBatchRequest;
+import dev.mover.protocol.ExecuteBatchResponse;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
@@ -30,6 +33,8 @@ import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.spi.VersionedDigest;
 import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /** Proposes the commands of coordinators and gateways, adding what only the leader can know. */
@@ -57,26 +62,13 @@ public final class CommandService {
 
   public CommandResult handleCommand(NamespaceCommand request) throws IOException {
     CopyId id = request.getCopy();
-    checkValid(
-        request.hasStoreBackup() || ReplicaLayout.parseName(Copies.formatId(id)).isPresent(),
-        "malformed copy id " + Copies.formatId(id));
-    group.checkLeader();
-    if (NamespaceReconciler.needsSealCheck(request)) {
-      state.requireSealCheck();
-    }
-    NamespaceCommand.Builder command =
-        request.toBuilder().setFeatureLevel(group.getStatus().featureLevel());
+    NamespaceCommand.Builder command = prepareCommand(request);
     switch (request.getOperationCase()) {
       case CREATE -> checkSpec(request.getCreate().getSpec());
-      case STAGE -> checkSpec(request.getStage().getSpec());
-      case SEAL ->
-          command
-              .getSealBuilder()
-              .setSourceDigest(findDigest(id, request.getSeal().getVersion()))
-              .setRequiresNoHold(true);
-      case ACTIVATE -> {
-        return activateCopy(command);
+      case PIN, STAGE, SEAL, ACTIVATE, RETIRE -> {
+        return proposeMoveSteps(List.of(completeMoveStep(command))).getFirst();
       }
+
       case RECLAIM -> {
         return reclaims.reclaimCopy(command.build());
       }
@@ -96,7 +88,7 @@ public final class CommandService {
           checkValid(
               command.getFeatureLevel() >= FeatureLevel.RELEASE_0_4,
               "SUPERSEDE needs every member of the namespace to be upgraded");
-      case PIN, PAUSE, RESUME, RETIRE, ABORT, DISCARD, SET_NAME, STORE_BACKUP -> {}
+      case PAUSE, RESUME, ABORT, DISCARD, SET_NAME, STORE_BACKUP -> {}
       case QUARANTINE, PURGE -> {
         return endRetention(command);
       }
@@ -112,6 +104,56 @@ public final class CommandService {
           checkValid(false, "only the leader proposes " + request.getOperationCase());
     }
     return group.propose(command);
+  }
+
+  public ExecuteBatchResponse handleBatch(ExecuteBatchRequest batch) throws IOException {
+    group.checkLeader();
+    ExecuteBatchResponse.Builder response = ExecuteBatchResponse.newBuilder();
+    List<NamespaceCommand.Builder> commands = new ArrayList<>();
+    List<ExecuteBatchResponse.Outcome.Builder> outcomes = new ArrayList<>();
+    for (NamespaceCommand request : batch.getCommandsList()) {
+      ExecuteBatchResponse.Outcome.Builder outcome = response.addOutcomesBuilder();
+      try {
+        commands.add(completeMoveStep(prepareCommand(request)));
+        outcomes.add(outcome);
+      } catch (IOException e) {
+        outcome.setFailure(String.valueOf(e.getMessage()));
+      }
+    }
+    List<CommandResult> results = proposeMoveSteps(commands);
+    for (int index = 0; index < results.size(); index++) {
+      outcomes.get(index).setResult(results.get(index));
+    }
+    return response.build();
+  }
+
+  private NamespaceCommand.Builder prepareCommand(NamespaceCommand request) throws IOException {
+    String id = Copies.formatId(request.getCopy());
+    checkValid(
+        request.hasStoreBackup() || ReplicaLayout.parseName(id).isPresent(),
+        "malformed copy id " + id);
+    group.checkLeader();
+    if (NamespaceReconciler.needsSealCheck(request)) {
+      state.requireSealCheck();
+    }
+    return request.toBuilder().setFeatureLevel(group.getStatus().featureLevel());
+  }
+
+  /** Accepts the commands of a move that needs no pause. */
+  @CanIgnoreReturnValue
+  private NamespaceCommand.Builder completeMoveStep(NamespaceCommand.Builder command)
+      throws IOException {
+    if (command.hasStage()) {
+      checkSpec(command.getStage().getSpec());
+    } else if (command.hasSeal()) {
+      command
+          .getSealBuilder()
+          .setSourceDigest(findDigest(command.getCopy(), command.getSeal().getVersion()))
+          .setRequiresNoHold(true);
+    } else if (!Copies.isBatchable(command)) {
+      checkValid(false, "a batch cannot include " + command.getOperationCase());
+    }
+    return command;
   }
 
   /** The guard compares wall clocks. This member's running time must also cover the retention. */
@@ -143,20 +185,25 @@ public final class CommandService {
     return command.getPurge().getRetentionMillis();
   }
 
-  /** Lets the writes that wait for the copy share the commit of Activate, or use the next one. */
-  private CommandResult activateCopy(NamespaceCommand.Builder command) throws IOException {
-    Replica replica = replicas.findReplica(command.getCopy()).orElse(null);
-    if (replica == null) {
-      return group.propose(command);
-    }
-    CommandResult prediction = Copies.predictResult(replica.getRecord(), command.build());
-    if (prediction.getRejection().isEmpty()) {
-      replica.setPendingActivation(prediction.getRecord());
+  /** Lets the writes that wait for a copy share the commit of its Activate, or use the next one. */
+  private List<CommandResult> proposeMoveSteps(List<NamespaceCommand.Builder> commands)
+      throws IOException {
+    List<Replica> activatedReplicas = new ArrayList<>();
+    for (NamespaceCommand.Builder command : commands) {
+      Replica replica =
+          command.hasActivate() ? replicas.findReplica(command.getCopy()).orElse(null) : null;
+      if (replica != null) {
+        CommandResult prediction = Copies.predictResult(replica.getRecord(), command.build());
+        if (prediction.getRejection().isEmpty()) {
+          replica.setPendingActivation(prediction.getRecord());
+          activatedReplicas.add(replica);
+        }
+      }
     }
     try {
-      return group.propose(command);
+      return group.proposeAll(commands);
     } finally {
-      replica.setPendingActivation(null);
+      activatedReplicas.forEach(replica -> replica.setPendingActivation(null));
     }
   }
 

@@ -17,7 +17,10 @@ import dev.mover.runtime.concurrent.WorkerThreads;
 import dev.mover.runtime.failure.Failpoints;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -93,17 +96,33 @@ public final class NamespaceGroup {
 
   /** Commits and applies {@code command}. */
   public CommandResult propose(NamespaceCommand.Builder command) throws IOException {
-    String operation = command.getOperationCase().name();
-    Failpoints.reach("storage.beforePropose." + operation, command.getCopy().getResourceId());
-    ByteString bytes = command.setTimeMillis(System.currentTimeMillis()).build().toByteString();
-    // A bulk copy or an inspection waits for every member to apply the entry before it.
-    boolean isAwaited = command.hasStage() || command.hasRestage() || command.hasQuarantine();
-    CommandResult result =
-        command.hasVerify()
-            ? getLog().proposeHeldBy(command.getVerify().getMembersList(), bytes)
-            : isAwaited ? getLog().propose(bytes) : getLog().proposeDeferrable(bytes);
-    Failpoints.reach("storage.afterCommit." + operation, command.getCopy().getResourceId());
-    return result;
+    return proposeAll(List.of(command)).getFirst();
+  }
+
+  /** Commits and applies {@code commands} together, but not atomically. */
+  public List<CommandResult> proposeAll(List<NamespaceCommand.Builder> commands)
+      throws IOException {
+    List<ByteString> encoded = new ArrayList<>(commands.size());
+    Set<String> holderIds = new HashSet<>();
+    boolean isAwaited = false;
+    for (NamespaceCommand.Builder command : commands) {
+      reachFailpoint("storage.beforePropose.", command);
+      encoded.add(command.setTimeMillis(System.currentTimeMillis()).build().toByteString());
+      holderIds.addAll(command.getVerify().getMembersList());
+      // A bulk copy or an inspection waits for every member to apply the entry before it.
+      isAwaited |= command.hasStage() || command.hasRestage() || command.hasQuarantine();
+    }
+    List<CommandResult> results =
+        getLog().proposeAll(holderIds, encoded, /* isDeferrable= */ !isAwaited);
+    for (NamespaceCommand.Builder command : commands) {
+      reachFailpoint("storage.afterCommit.", command);
+    }
+    return results;
+  }
+
+  private static void reachFailpoint(String prefix, NamespaceCommand.Builder command)
+      throws IOException {
+    Failpoints.reach(prefix + command.getOperationCase().name(), command.getCopy().getResourceId());
   }
 
   public StorageReport fetchReport(NodeAddress member, Duration timeout) throws IOException {

@@ -33,6 +33,17 @@ public final class PeerMethods {
   public static final RpcMethod<GetChangesRequest, GetChangesResponse> GET_CHANGES =
       new RpcMethod<>(
           "storage.getChanges", GetChangesRequest.parser(), GetChangesResponse.parser());
+  public static final RpcMethod<GetChangesBatch, GetChangesBatchResponse> GET_CHANGES_BATCH =
+      new RpcMethod<>(
+          "storage.getChangesBatch", GetChangesBatch.parser(), GetChangesBatchResponse.parser());
+
+  public static final RpcMethod<ReadSnapshotsRequest, Empty> READ_SNAPSHOTS =
+      new RpcMethod<>("storage.readSnapshots", ReadSnapshotsRequest.parser(), Empty.parser());
+
+  public static final RpcMethod<RestoreBatchRequest, RestoreBatchResponse> RESTORE_BATCH =
+      new RpcMethod<>(
+          "storage.restoreBatch", RestoreBatchRequest.parser(), RestoreBatchResponse.parser());
+
   public static final RpcMethod<RestoreRequest, RestoreProgress> RESTORE_REPLICA =
       new RpcMethod<>("storage.restoreReplica", RestoreRequest.parser(), RestoreProgress.parser());
   public static final RpcMethod<InspectReplicasRequest, ReplicaReports> INSPECT_REPLICAS =

@@ -3,9 +3,13 @@ package dev.mover.storage.peer;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyIds;
 import dev.mover.protocol.CopyRecords;
+import dev.mover.protocol.ExecuteBatchRequest;
+import dev.mover.protocol.ExecuteBatchResponse;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.NamespaceCommand;
+import dev.mover.protocol.TransferBatchRequest;
+import dev.mover.protocol.TransferBatchResponse;
 import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.rpc.server.HandlerPool;
@@ -43,6 +47,25 @@ public final class StepDispatcher {
                 ? reclaimPool
                 : commitPool,
         command -> command.getCopy().getResourceId(),
+        handler);
+  }
+
+  public void registerExecuteBatch(
+      RpcServer.Handler<ExecuteBatchRequest, ExecuteBatchResponse> handler) {
+    server.registerPooled(
+        StorageMethods.EXECUTE_BATCH,
+        _ -> commitPool,
+        batch ->
+            batch.getCommandsCount() == 0 ? "" : batch.getCommands(0).getCopy().getResourceId(),
+        handler);
+  }
+
+  public void registerTransferBatch(
+      RpcServer.Handler<TransferBatchRequest, TransferBatchResponse> handler) {
+    server.registerPooled(
+        StorageMethods.TRANSFER_BATCH,
+        _ -> transferPool,
+        batch -> batch.getCopiesCount() == 0 ? "" : batch.getCopies(0).getResourceId(),
         handler);
   }
 

@@ -35,6 +35,7 @@ public final class DiskSpace {
   private static final long MIN_BYTES_AFTER_ENTRY = 1 << 20;
   private static final long MAX_SMALL_SAVED_BYTES = 1 << 20;
   private static final long RESERVED_BYTES_PER_INODE = 16 << 10;
+  private static final long BLOCK_BYTES = 4 << 10;
   private static final long SCARCE_RESERVE_FACTOR = 4;
   static final long INODES_PER_SMALL_REPLICA = 14;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
@@ -127,6 +128,12 @@ public final class DiskSpace {
   public boolean hasSpaceFor(long byteCount) {
     refresh();
     return byteCount < getFreeBytes();
+  }
+
+  /** Like {@link #hasSpaceFor}, for small replicas whose content has {@code byteCount} in all. */
+  public boolean hasSpaceForReplicas(int replicaCount, long byteCount) {
+    return hasSpaceFor(byteCount + replicaCount * INODES_PER_SMALL_REPLICA * BLOCK_BYTES)
+        && replicaCount <= getFreeReplicaCount();
   }
 
   /** Returns whether this member, as the leader, may accept new content. */

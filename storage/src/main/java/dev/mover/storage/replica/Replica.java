@@ -304,7 +304,11 @@ public final class Replica {
     if (isUnflushedOldCopy() && !files.canDeferFlush()) {
       OLD_COPY_FLUSHES.execute(this::flushOldCopy);
     }
-    if (changes.isEmpty() && !(hasNewVersion && Copies.isVerified(nextRecord))) {
+    boolean lacksVerifiedVersion =
+        hasNewVersion
+            && Copies.isVerified(nextRecord)
+            && getFlushedVersion() < nextRecord.getVersion();
+    if (changes.isEmpty() && !lacksVerifiedVersion) {
       return;
     }
     lastChangeNanos = System.nanoTime();

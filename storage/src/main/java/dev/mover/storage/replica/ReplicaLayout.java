@@ -145,6 +145,14 @@ public final class ReplicaLayout {
     return parent.resolve(Copies.formatId(record.getId()));
   }
 
+  Path getCopiesDirectory() {
+    return copiesDirectory;
+  }
+
+  Path getIncomingDirectory() {
+    return copiesDirectory.resolveSibling("incoming");
+  }
+
   Path getRebaseDirectory() {
     return copiesDirectory.resolveSibling("rebase");
   }

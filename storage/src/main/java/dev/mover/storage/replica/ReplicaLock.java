@@ -52,6 +52,15 @@ final class ReplicaLock {
     }
   }
 
+  /** Returns false if any thread holds the lock. */
+  boolean tryAcquireExclusive() {
+    return permits.tryAcquire(ALL_PERMITS);
+  }
+
+  void releaseExclusive() {
+    permits.release(ALL_PERMITS);
+  }
+
   /** Skips {@code action} if any thread holds the lock. */
   void tryRunExclusively(Runnable action) {
     if (permits.tryAcquire(ALL_PERMITS)) {

@@ -1,6 +1,8 @@
 package dev.mover.storage.replica;
 
 import dev.mover.protocol.Change;
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.CopyState;
 import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.replica.ReplicaState;
 import dev.mover.runtime.failure.Failpoints;
@@ -127,6 +129,37 @@ public final class ReplicaRewriter {
         });
     getHistory().removeMarkerIfReached();
     replica.applyPendingChanges();
+  }
+
+  /** Locks a STAGING replica without files for a {@link RestoreTransaction}. */
+  void lockAbsentReplica() throws ReplicaUnavailableException {
+    if (!storeLock.tryAcquireExclusive()) {
+      throw state.createUnavailable("it is in use");
+    }
+    ReplicaState current = state.getState();
+    if (current.record().getState() != CopyState.STAGING
+        || current.fault() != null
+        || files.isOpen()
+        || replica.hasDirectory()) {
+      unlockReplica();
+      throw state.createUnavailable("it has files or a fault, or is not STAGING");
+    }
+  }
+
+  /** Follows the rename of durable files to the path of the locked replica. */
+  void recordNewFiles(long version, long sizeBytes) {
+    files.setClosedSizeBytes(sizeBytes);
+    state.applyTransition(current -> current.recordRepair(version));
+  }
+
+  /** Verify and later entries could not reach the files while the replica was locked. */
+  void unlockReplica() {
+    storeLock.releaseExclusive();
+    CopyRecord record = replica.getRecord();
+    if (ReplicaState.needsData(record, /* hasDirectory= */ false)
+        && replica.getFlushedVersion() < record.getVersion()) {
+      replica.applyPendingChanges();
+    }
   }
 
   public SavedDataTarget getSavedDataTarget() {

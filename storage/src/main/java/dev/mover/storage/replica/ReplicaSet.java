@@ -49,6 +49,7 @@ public final class ReplicaSet {
       BooleanSupplier memberReadiness)
       throws IOException {
     ReplicaUpgrade.upgradeReplicas(layout, stores);
+    RestoreTransaction.recoverDirectory(layout);
     restoreMarkers = new RestoreMarkers(layout);
     context =
         new ReplicaContext(
@@ -160,6 +161,10 @@ public final class ReplicaSet {
   /** Returns whether many copies are being deleted, as in a drain. */
   boolean isDeletingInBulk() {
     return hasRecentDeletion() && consecutiveDeletionCount.get() >= MIN_BULK_DELETION_COUNT;
+  }
+
+  public RestoreTransaction beginRestoreTransaction() {
+    return new RestoreTransaction(context);
   }
 
   public ReplicaLayout getLayout() {

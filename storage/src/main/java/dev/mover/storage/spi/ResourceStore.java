@@ -57,6 +57,14 @@ public interface ResourceStore {
       throws IOException;
 
   /**
+   * Like {@link #restore} to an absent directory, but syncs nothing and leaves the replica closed.
+   * A crash may leave any part of the files, so the caller renames {@code directory} to a replica's
+   * path only after it has synced them.
+   */
+  UnsyncedReplica writeReplica(Path directory, ResourceSpec spec, SnapshotSource source)
+      throws IOException;
+
+  /**
    * Like {@link #restore} of a directory that is not damaged. A format that overwrites the older
    * replica before the source has sent everything keeps it for {@link #rollBackRestore}, as long as
    * {@code spaceCheck} passes.

@@ -1,8 +1,10 @@
 package dev.mover.storage.transfer;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.ChangeRange;
+import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.GetChangesResponse;
@@ -17,6 +19,8 @@ import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.background.BandwidthCeiling;
 import dev.mover.storage.access.WriterThrottle;
 import dev.mover.storage.peer.BandwidthLimit;
+import dev.mover.storage.peer.GetChangesBatch;
+import dev.mover.storage.peer.GetChangesBatchResponse;
 import dev.mover.storage.peer.GetChangesRequest;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;
@@ -28,16 +32,29 @@ import dev.mover.storage.spi.VersionedDigest;
 import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gives a move's destination the recent changes of the pinned source. Runs on the source's leader.
  */
 public final class ChangeFeed {
+  private static final Logger LOG = LoggerFactory.getLogger(ChangeFeed.class);
+
   /** Nothing but this timeout opens the gate after a failed round, whereas Resume ends a Pause. */
   private static final long MAX_GATE_TIMEOUT_MILLIS = 750;
 
   private static final int MAX_RANGE_BYTES = 4 << 20;
+
+  /** The requests of a batch after this many bytes of changes are deferred. */
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  private static final GetChangesResponse DEFERRED =
+      GetChangesResponse.newBuilder().setDeferred(true).build();
 
   /** A call may wait for the disk or for bandwidth. */
   private static final HandlerPool.Limits HANDLER_LIMITS =
@@ -63,12 +80,46 @@ public final class ChangeFeed {
         _ -> pool,
         request -> request.getCopy().getResourceId(),
         this::handleGetChanges);
+    server.register(PeerMethods.GET_CHANGES_BATCH, this::handleBatch);
     server.register(
         PeerMethods.CHARGE_BANDWIDTH,
         request -> {
           group.checkLeader();
           return SourceBandwidth.handleCharge(request);
         });
+  }
+
+  /**
+   * Requests for sizes come first and open the stores. Those for changes then wait for neither the
+   * disk nor bandwidth, which matters because each may close a gate.
+   */
+  private GetChangesBatchResponse handleBatch(GetChangesBatch batch)
+      throws IOException, InterruptedException {
+    group.checkLeader();
+    Map<CopyId, GetChangesResponse> responses = new HashMap<>();
+    BatchReads.readAll(
+        batch.getRequestsList().stream().filter(request -> request.getBaseVersion() < 0).toList(),
+        request -> Optional.of(Map.entry(request.getCopy(), handleGetChanges(request))),
+        entry -> responses.put(entry.getKey(), entry.getValue()));
+    long sizeBytes = 0;
+    for (GetChangesRequest request : batch.getRequestsList()) {
+      if (request.getBaseVersion() >= 0 && sizeBytes < MAX_BATCH_BYTES) {
+        try {
+          GetChangesResponse changes =
+              handleGetChanges(request.toBuilder().setIsPaused(true).build());
+          responses.put(request.getCopy(), changes);
+          sizeBytes += changes.getSerializedSize();
+        } catch (IOException e) {
+          LOG.debug("A copy is left to its own transfer round", e);
+        }
+      }
+    }
+    return GetChangesBatchResponse.newBuilder()
+        .addAllResponses(
+            Lists.transform(
+                batch.getRequestsList(),
+                request -> responses.getOrDefault(request.getCopy(), DEFERRED)))
+        .build();
   }
 
   /** Needs no ReadIndex: any committed prefix is correct, and Seal refuses a stale version. */
@@ -106,7 +157,7 @@ public final class ChangeFeed {
       ceiling.correctCharge(MAX_RANGE_BYTES);
     } else if (!ceiling.tryCharge(
         request.getCopy().getResourceId(), MAX_RANGE_BYTES, SourceBandwidth.ADMISSION_TIMEOUT)) {
-      return GetChangesResponse.newBuilder().setDeferred(true).build();
+      return DEFERRED;
     }
     GetChangesResponse changes = GetChangesResponse.getDefaultInstance();
     try {

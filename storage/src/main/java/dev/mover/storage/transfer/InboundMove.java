@@ -43,28 +43,45 @@ final class InboundMove {
   /** Asks the source for its version and size, and renews the limit on its writers. */
   @CanIgnoreReturnValue
   GetChangesResponse fetchSourceState() throws RpcException {
-    return fetchChanges(-1, /* includeReceipts= */ false, /* isPaused= */ false);
+    return callSource(createStateRequest());
   }
 
   GetChangesResponse fetchChanges(long baseVersion, boolean includeReceipts, boolean isPaused)
       throws RpcException {
+    return callSource(createChangesRequest(baseVersion, includeReceipts, isPaused));
+  }
+
+  GetChangesRequest createStateRequest() {
+    return createChangesRequest(-1, /* includeReceipts= */ false, /* isPaused= */ false);
+  }
+
+  GetChangesRequest createChangesRequest(
+      long baseVersion, boolean includeReceipts, boolean isPaused) {
+    return changesRequest.toBuilder()
+        .setBaseVersion(baseVersion)
+        .setIncludeReceipts(includeReceipts)
+        .setGateTimeoutMillis(request.getGateTimeoutMillis())
+        .setWriterLimitBytesPerSecond(convergence.getWriterLimitBytesPerSecond())
+        .setBandwidthLimit(getBandwidthLimit())
+        .setIsPaused(isPaused)
+        .build();
+  }
+
+  void acceptChanges(GetChangesResponse response) {
+    if (!response.getDeferred()) {
+      totalBytes = response.getSizeBytes();
+    }
+  }
+
+  private GetChangesResponse callSource(GetChangesRequest call) throws RpcException {
     GetChangesResponse response =
         sourceClient.call(
             request.getSourceIsUpgraded() && totalBytes < MAX_MULTIPLEXED_BYTES
                 ? PeerMethods.GET_CHANGES.toMultiplexed()
                 : PeerMethods.GET_CHANGES,
-            changesRequest.toBuilder()
-                .setBaseVersion(baseVersion)
-                .setIncludeReceipts(includeReceipts)
-                .setGateTimeoutMillis(request.getGateTimeoutMillis())
-                .setWriterLimitBytesPerSecond(convergence.getWriterLimitBytesPerSecond())
-                .setBandwidthLimit(getBandwidthLimit())
-                .setIsPaused(isPaused)
-                .build(),
+            call,
             NamespaceGroup.CALL_TIMEOUT);
-    if (!response.getDeferred()) {
-      totalBytes = response.getSizeBytes();
-    }
+    acceptChanges(response);
     return response;
   }
 

@@ -102,6 +102,10 @@ public final class RelayService {
         });
   }
 
+  String getNodeAddress() {
+    return nodeAddress;
+  }
+
   RpcClient getClient() {
     return calls.client();
   }

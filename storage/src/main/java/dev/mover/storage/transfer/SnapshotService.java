@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.Digest;
@@ -30,6 +31,8 @@ import dev.mover.storage.peer.OpenSnapshotRequest;
 import dev.mover.storage.peer.OpenSnapshotResponse;
 import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.peer.PieceHeader;
+import dev.mover.storage.peer.ReadSnapshotsRequest;
+import dev.mover.storage.peer.WholeSnapshot;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaHandle;
 import dev.mover.storage.replica.ReplicaSet;
@@ -72,6 +75,7 @@ public final class SnapshotService {
   /** The multiplexed calls wait only for the disk and the uplink. */
   private static final HandlerPool.Limits OPEN_LIMITS = new HandlerPool.Limits(128, 1, 32_768);
 
+  private final AtomicLong localSessionCount = new AtomicLong();
   private final NamespaceGroup group;
   private final ReplicaSet replicas;
   private final DelayProbes probes;
@@ -108,6 +112,7 @@ public final class SnapshotService {
     server.registerPooled(
         PeerMethods.OPEN_SNAPSHOT, _ -> pool, OpenSnapshotRequest::getSessionId, this::handleOpen);
     server.registerStreaming(PeerMethods.FETCH_SNAPSHOT, this::serveFetch);
+    server.registerStreaming(PeerMethods.READ_SNAPSHOTS, this::serveWholeSnapshots);
     server.registerBulk(PeerMethods.FETCH_SNAPSHOT, this::servePiece);
     server.register(
         StorageMethods.COUNT_SENT_PIECES,
@@ -155,6 +160,39 @@ public final class SnapshotService {
       }
     }
     return response.build();
+  }
+
+  private void serveWholeSnapshots(ReadSnapshotsRequest request, RpcExchange<Empty> exchange)
+      throws IOException, InterruptedException {
+    probes.recordReceiver(request.getReceiverAddress());
+    exchange.respond(Empty.getDefaultInstance());
+    BatchReads.readAll(
+        request.getCopiesList(),
+        copy ->
+            readWholeSnapshot(copy.getId(), copy.getMinimumVersion())
+                .map(
+                    content ->
+                        WholeSnapshot.newBuilder().setCopy(copy.getId()).setContent(content)),
+        snapshot -> snapshot.build().writeDelimitedTo(exchange.getResponseBody()));
+  }
+
+  /** Returns all that a restore to an absent directory fetches, unless that is too much. */
+  private Optional<InlineFetch> readWholeSnapshot(CopyId copy, long minimumVersion)
+      throws IOException, InterruptedException {
+    String sessionId = "local-" + localSessionCount.incrementAndGet();
+    try {
+      OpenSnapshotResponse response =
+          handleOpen(
+              OpenSnapshotRequest.newBuilder()
+                  .setSessionId(sessionId)
+                  .setCopy(copy)
+                  .setMinimumVersion(minimumVersion)
+                  .setAcceptsInline(true)
+                  .build());
+      return Optional.of(response.getInline()).filter(InlineFetch::getIsComplete);
+    } finally {
+      closeSession(sessionId);
+    }
   }
 
   /** Closes the session unless the restore needs it afterwards. */

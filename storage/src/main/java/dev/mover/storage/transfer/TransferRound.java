@@ -67,7 +67,7 @@ final class TransferRound implements Runnable {
     switch (action) {
       case Action.FetchChanges(long baseVersion, boolean includeReceipts) -> {
         // An idle store is closed, and opening it takes time proportional to its size.
-        var _ = readReplicaState();
+        var _ = readReplicaState(replica);
         long startNanos = System.nanoTime();
         procedure.acceptChanges(
             move.fetchChanges(baseVersion, includeReceipts, isAppendOnly), startNanos);
@@ -75,20 +75,24 @@ final class TransferRound implements Runnable {
       case Action.CopyInBulk _ -> procedure.acceptBulkCopy(copier.restoreMembers(replica, move));
       case Action.Propose(NamespaceCommand command) ->
           procedure.acceptResult(group.propose(command.toBuilder()), System.nanoTime());
-      case Action.ReadReplica _ -> {
-        VersionedDigest state = readReplicaState();
-        if (state == null) {
-          procedure.acceptReplica(-1, ByteString.EMPTY);
-        } else {
-          procedure.acceptReplica(state.version(), state.digest().toBytes());
-        }
-      }
+      case Action.ReadReplica _ -> readReplica(replica, procedure);
+
       case Action.Finish(TransferRoundResponse outcome) -> result = outcome;
     }
   }
 
+  static void readReplica(Replica replica, TransferRoundProcedure procedure) throws IOException {
+    VersionedDigest state = readReplicaState(replica);
+    if (state == null) {
+      procedure.acceptReplica(-1, ByteString.EMPTY);
+    } else {
+      procedure.acceptReplica(state.version(), state.digest().toBytes());
+    }
+  }
+
   /** Returns null if the leader's replica is incomplete. */
-  private @Nullable VersionedDigest readReplicaState() throws IOException {
+  private static @Nullable VersionedDigest readReplicaState(Replica replica) throws IOException {
+
     if (replica.getFlushedVersion() < 0 || replica.getFault().isPresent()) {
       return null;
     }

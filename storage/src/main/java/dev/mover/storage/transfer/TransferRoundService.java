@@ -5,6 +5,8 @@ import com.google.common.cache.CacheBuilder;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.TransferBatchRequest;
+import dev.mover.protocol.TransferBatchResponse;
 import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.namespace.Copies;
@@ -16,6 +18,8 @@ import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Serves a coordinator's requests for transfer rounds on the destination's leader. */
 public final class TransferRoundService {
@@ -23,6 +27,7 @@ public final class TransferRoundService {
   private final NamespaceState state;
   private final ReplicaSet replicas;
   private final BulkCopyService bulkCopies;
+  private final TransferBatch.Context batchContext;
   private final SourceBandwidth bandwidth;
   private final NamespaceLocator namespaces;
   private final DiskSpace diskSpace;
@@ -36,7 +41,14 @@ public final class TransferRoundService {
       ReplicaSet replicas,
       RelayService relays,
       NamespaceLocator namespaces,
-      DiskSpace diskSpace) {
+      DiskSpace diskSpace,
+      BatchRestoreService batchRestores) {
+    batchContext =
+        new TransferBatch.Context(
+            group,
+            namespaces,
+            relays,
+            new BatchCopier(group, batchRestores, relays.getLateRelay()));
     this.group = group;
     this.state = state;
     this.replicas = replicas;
@@ -63,22 +75,64 @@ public final class TransferRoundService {
           .setFailureIsPermanent(true)
           .build();
     }
+    InboundMove move = updateMove(record, request);
+
+    SharedJobs.Poll<TransferRound> poll =
+        rounds.pollJob(
+            id, () -> new TransferRound(group, bulkCopies, replica, move, request.getAppendOnly()));
+    TransferRoundResponse.Builder response = move.createResponse().setRecord(replica.getRecord());
+    return (poll.finished() ? response.mergeFrom(poll.job().getResult()) : response).build();
+  }
+
+  public TransferBatchResponse handleTransferBatch(TransferBatchRequest request)
+      throws IOException, InterruptedException {
+    group.checkLeader();
+    Map<String, TransferBatch> batchesBySource = new HashMap<>();
+    Map<CopyId, InboundMove> batchMoves = new HashMap<>();
+    for (CopyId id : request.getCopiesList()) {
+      Replica replica = replicas.findReplica(id).orElse(null);
+      CopyRecord record = replica == null ? CopyRecord.getDefaultInstance() : replica.getRecord();
+      if (replica != null && record.getState() == CopyState.STAGING && !Copies.isVerified(record)) {
+        InboundMove move = updateMove(record, request.getRound());
+        batchMoves.put(id, move);
+        batchesBySource
+            .computeIfAbsent(
+                record.getPredecessor().getNamespace(),
+                source -> new TransferBatch(batchContext, source))
+            .addCopy(replica, move);
+      }
+    }
+    Map<CopyId, TransferRoundResponse> outcomes = new HashMap<>();
+    for (TransferBatch batch : batchesBySource.values()) {
+      outcomes.putAll(batch.runRounds());
+    }
+    TransferBatchResponse.Builder response = TransferBatchResponse.newBuilder();
+    for (CopyId id : request.getCopiesList()) {
+      InboundMove move = batchMoves.get(id);
+      response.addRounds(
+          move == null
+              ? TransferRoundResponse.newBuilder()
+              : move.createResponse()
+                  .setRecord(state.getRecords().getRecord(id))
+                  .mergeFrom(
+                      outcomes.getOrDefault(id, TransferRoundResponse.getDefaultInstance())));
+    }
+    return response.build();
+  }
+
+  private InboundMove updateMove(CopyRecord record, TransferRoundRequest request) {
     InboundMove move =
         moves
             .asMap()
             .computeIfAbsent(
-                id,
-                key ->
+                record.getId(),
+                _ ->
                     new InboundMove(
                         record,
                         namespaces.getClient(record.getPredecessor().getNamespace()),
                         request));
     move.setRequest(request);
     bandwidth.updateLimit(move.getBandwidthLimit());
-    SharedJobs.Poll<TransferRound> poll =
-        rounds.pollJob(
-            id, () -> new TransferRound(group, bulkCopies, replica, move, request.getAppendOnly()));
-    TransferRoundResponse.Builder response = move.createResponse().setRecord(replica.getRecord());
-    return (poll.finished() ? response.mergeFrom(poll.job().getResult()) : response).build();
+    return move;
   }
 }

@@ -8,16 +8,19 @@ import dev.mover.protocol.ResourceSpec;
 import dev.mover.runtime.file.FileTree;
 import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CopyStore;
+import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.DivergedReplica;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.ResourceStore;
 import dev.mover.storage.spi.SnapshotSource;
+import dev.mover.storage.spi.UnsyncedReplica;
 import dev.mover.storage.spi.VersionedDigest;
 import dev.mover.storage.spi.WriteDecision;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -58,6 +61,18 @@ public final class FakeResourceStore implements ResourceStore {
   public CopyStore restore(
       Path directory, ResourceSpec spec, SnapshotSource source, boolean recheckExisting) {
     throw new UnsupportedOperationException();
+  }
+
+  /** The snapshot is its version, in one byte. */
+  @Override
+  public UnsyncedReplica writeReplica(Path directory, ResourceSpec spec, SnapshotSource source)
+      throws IOException {
+    Files.createDirectory(directory);
+    long version = source.fetch(ByteString.EMPTY).read();
+    if (version < 0) {
+      throw new CorruptCopyException("the snapshot is empty");
+    }
+    return new UnsyncedReplica(new VersionedDigest(version, Digest.EMPTY), 0, List.of(directory));
   }
 
   @Override

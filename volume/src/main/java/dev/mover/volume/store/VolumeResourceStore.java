@@ -14,6 +14,8 @@ import dev.mover.storage.spi.ResourceStore;
 import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SavedReplicas;
 import dev.mover.storage.spi.SnapshotSource;
+import dev.mover.storage.spi.UnsyncedReplica;
+import dev.mover.storage.spi.VersionedDigest;
 import dev.mover.volume.VolumeGeometry;
 import dev.mover.volume.file.SparseFile;
 import java.io.IOException;
@@ -81,6 +83,27 @@ public final class VolumeResourceStore implements ResourceStore {
     boolean trustHashes = holdsCleanReplica(directory, spec) && !recheckExisting;
     UndoLog.deleteLog(directory);
     return restoreFiles(directory, spec, source, trustHashes, _ -> {});
+  }
+
+  @Override
+  public UnsyncedReplica writeReplica(Path directory, ResourceSpec spec, SnapshotSource source)
+      throws IOException {
+    try (VolumeFiles files = createFiles(directory, spec)) {
+      VolumeState state =
+          new VolumeRestore(files, source, new UndoLog(files, _ -> {})).copyFromSource();
+      new ReplicaVerifier(new VolumeReplica(files, state, trackerCapacity), files).verifySums();
+      Path stateFile =
+          Files.write(directory.resolve(VolumeState.FILE_NAME), state.toBytes(files.getGeometry()));
+      return new UnsyncedReplica(
+          new VersionedDigest(state.version(), state.digest()),
+          state.allocatedChunkCount() * VolumeGeometry.CHUNK_BYTES,
+          List.of(
+              directory.resolve(VolumeFiles.DATA_FILE),
+              directory.resolve(VolumeFiles.HASH_FILE),
+              directory.resolve(VolumeFiles.SUM_FILE),
+              stateFile,
+              directory));
+    }
   }
 
   @Override

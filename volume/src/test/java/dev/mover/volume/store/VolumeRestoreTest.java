@@ -16,6 +16,7 @@ import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InsufficientSpaceException;
 import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SnapshotSource;
+import dev.mover.storage.spi.UnsyncedReplica;
 import dev.mover.volume.BlockWrite;
 import dev.mover.volume.TemporaryDirectoryTest;
 import dev.mover.volume.TestCommands;
@@ -531,6 +532,27 @@ class VolumeRestoreTest extends TemporaryDirectoryTest {
     new VolumeResourceStore()
         .rebaseReplica(
             directory.resolve("source"), getDestination(), TestVolume.createSpec(SIZE_BYTES));
+  }
+
+  @Example
+  void writtenReplicaOpensAfterARenameAndListsAllItsPaths() throws IOException {
+    VolumeResourceStore store = new VolumeResourceStore();
+    try (TestVolume source = TestVolume.create(directory.resolve("source"), SIZE_BYTES)) {
+      source.write(createWrite(3L * MIB, 64 << 10, 1));
+      Path incoming = directory.resolve("incoming");
+
+      UnsyncedReplica written =
+          store.writeReplica(incoming, TestVolume.createSpec(SIZE_BYTES), new LocalSource(source));
+
+      try (Stream<Path> paths = Files.walk(incoming)) {
+        assertThat(written.paths()).containsExactlyInAnyOrderElementsOf(paths.toList());
+      }
+      assertThat(written.state()).isEqualTo(source.getStore().getVersionedDigest());
+      Files.move(incoming, getDestination());
+      try (TestVolume restored = TestVolume.open(getDestination(), SIZE_BYTES)) {
+        assertSameContent(restored, source);
+      }
+    }
   }
 
   private TestVolume createFilledSource(VolumeResourceStore store) throws IOException {

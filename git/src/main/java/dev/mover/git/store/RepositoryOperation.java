@@ -47,6 +47,8 @@ sealed interface RepositoryOperation
   }
 
   /**
+   * Decides the operation against {@code current}.
+   *
    * @throws RetryableException if the operation must be prepared again
    */
   Result decide(RefState current) throws IOException;

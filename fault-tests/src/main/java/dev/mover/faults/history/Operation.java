@@ -12,6 +12,10 @@ import java.util.Set;
   @JsonSubTypes.Type(Operation.RefWrite.class),
   @JsonSubTypes.Type(Operation.RefRead.class),
   @JsonSubTypes.Type(Operation.Fetch.class),
+  @JsonSubTypes.Type(Operation.ReflogRead.class),
+  @JsonSubTypes.Type(Operation.PolicyWrite.class),
+  @JsonSubTypes.Type(Operation.PolicyRead.class),
+  @JsonSubTypes.Type(Operation.PolicyProbe.class),
   @JsonSubTypes.Type(Operation.BlockWrite.class),
   @JsonSubTypes.Type(Operation.BlockRead.class),
   @JsonSubTypes.Type(Operation.Attach.class),
@@ -46,6 +50,33 @@ public sealed interface Operation {
 
   /** A fetch of a commit that was advertised before. */
   record Fetch(String commitId) implements Operation {}
+
+  /** Consecutive entries up to the newest, oldest first, as an admin token sees them. */
+  record ReflogRead(List<Entry> entries) implements Operation {
+    public record Entry(long position, long version, long timeMillis, String subject, String ref, String oldId, String newId, String origin) {}
+  }
+
+  /** What a policy can refuse. */
+  enum Rule {
+    PROTECTED_REF,
+    HIDDEN_REF,
+    BLOB_LIMIT,
+    READ_ONLY
+  }
+
+  /** Replaces the policy. No two writes have the same {@code generation}, and the first is 1. */
+  record PolicyWrite(long generation, Set<Rule> rules) implements Operation {}
+
+  record PolicyRead(long generation, Set<Rule> rules) implements Operation {}
+
+  /**
+   * A push or a listing by a user, between two of the same client's policy reads. Its outcome is
+   * REFUSED only if it met one of the rules.
+   *
+   * @param refusingRules each of these would refuse the push, or hide a listed ref
+   * @param newId the commit that only this push writes to {@code ref}; empty for a listing
+   */
+  record PolicyProbe(Set<Rule> refusingRules, String program, String subject, String ref, String newId) implements Operation {}
 
   /**
    * A write or trim. The writes of a volume are numbered from 1.

@@ -66,6 +66,10 @@ record FinalStateChecker(
         });
   }
 
+  void readFinalPolicy(PolicyClient client) {
+    awaitPromise(Promise.RECOVERY, client.getResource().name() + " has a readable policy and reflog", () -> { client.readFinalState(); return true; });
+  }
+
   void checkResource(ResourceClient client) {
     Resource resource = client.getResource();
     awaitPromise(

@@ -34,14 +34,17 @@ public final class Workload implements Closeable {
   private static final int CONTENDED_REPOSITORY_COUNT = 2;
   private static final int CLONED_REPOSITORY_COUNT = 3;
   private static final int VOLUME_COUNT = 4;
-  private static final int LIFECYCLE_NAME_COUNT = 6;
+  private static final int POLICY_REPOSITORY_COUNT = 2;
+private static final int LIFECYCLE_NAME_COUNT = 6;
   private static final int MOVE_CLIENT_COUNT = 4;
   private static final int COLD_RESOURCES_PER_VOLUME = 10;
   private static final int FINAL_CHECK_CONCURRENCY = 32;
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(100);
   private static final Duration LIFECYCLE_THINK_TIME = Duration.ofMillis(200);
   private static final Duration SOURCE_THINK_TIME = Duration.ofMillis(400);
-  private static final Duration FEED_THINK_TIME = Duration.ofMillis(200);
+  private static final Duration PROBE_THINK_TIME = Duration.ofMillis(300);
+private static final Duration POLICY_THINK_TIME = Duration.ofSeconds(3);
+private static final Duration FEED_THINK_TIME = Duration.ofMillis(200);
   private static final Duration OPERATOR_THINK_TIME = Duration.ofSeconds(1);
   private static final Duration SETUP_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration STOP_TIMEOUT = Duration.ofMinutes(4);
@@ -61,7 +64,8 @@ public final class Workload implements Closeable {
   private final Set<String> deletableNames = new HashSet<>();
   private final List<String> namespaces = new ArrayList<>();
   private final List<ImportClient> importers = new ArrayList<>();
-  private final CorruptedReplicas corruptedReplicas = new CorruptedReplicas();
+  private final List<PolicyClient> policyClients = new ArrayList<>();
+private final CorruptedReplicas corruptedReplicas = new CorruptedReplicas();
   private volatile boolean stopped;
 
   /** {@code gatewayUrls} maps the id under which a gateway appears in the history to its URL. */
@@ -169,6 +173,21 @@ public final class Workload implements Closeable {
     }
   }
 
+  /** Adds repositories whose policies change, each with a local one below {@code directory}. */
+  public void startPolicyClients(String prefix, Path directory) throws IOException {
+    List<String> tokens = new ArrayList<>();
+    Polling.waitUntil("a user's token is created", SETUP_TIMEOUT, () -> tokens.add(PolicyClient.createToken(context, prefix)));
+    for (int index = 0; index < POLICY_REPOSITORY_COUNT; index++) {
+      Resource resource = createResource(Resource.Kind.REPOSITORY, prefix + "/policy-" + index);
+      PolicyClient client = new PolicyClient(context.forkContext(), resource, tokens.getFirst(), directory.resolve("policy-" + index));
+      policyClients.add(client);
+      otherClients.add(client);
+      startLoop(POLICY_THINK_TIME, client::writePolicy);
+      startLoop(PROBE_THINK_TIME, client::probePolicy);
+      startLoop(OPERATOR_THINK_TIME, createOperator(List.of(resource.name()))::runMove);
+    }
+  }
+
   /** Returns the resources that no client deletes. */
   public List<Resource> listPermanentResources() {
     return writers.stream().map(ResourceClient::getResource).toList();
@@ -210,7 +229,8 @@ public final class Workload implements Closeable {
           .forEach(resource -> writers.add(ResourceClient.create(context.forkContext(), resource)));
     }
     ParallelTasks.runAll(writers, FINAL_CHECK_CONCURRENCY, checker::checkResource);
-    checker.checkNoLeftovers();
+    policyClients.forEach(checker::readFinalPolicy);
+checker.checkNoLeftovers();
     return moveCounts;
   }
 

@@ -88,6 +88,7 @@ final class FaultRun {
       List<Resource> cutoverResources =
           workload.startCutoverClients(getNamePrefix(), faults.cutoverResourceCount());
       workload.startImportClients(getNamePrefix(), outputDirectory);
+      workload.startPolicyClients(getNamePrefix(), outputDirectory);
       ReplicaCorruptor corruptor =
           new ReplicaCorruptor(
               cluster, history, workload.listPermanentResources(), workload.getCorruptedReplicas());
@@ -129,6 +130,7 @@ final class FaultRun {
                 violations::add)) {
       workload.startClients(getNamePrefix(), _ -> List.of());
       workload.startImportClients(getNamePrefix(), outputDirectory);
+      workload.startPolicyClients(getNamePrefix(), outputDirectory);
       loadStartMicros = history.getTimeMicros();
       Files.writeString(loadMarker, "");
       Uninterruptibles.sleepUninterruptibly(duration);

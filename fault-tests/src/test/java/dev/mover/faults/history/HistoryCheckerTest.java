@@ -1,5 +1,6 @@
 package dev.mover.faults.history;
 
+import java.util.stream.IntStream;
 import static dev.mover.faults.history.Operation.ABSENT_REF;
 import static dev.mover.faults.history.Outcome.NOT_FOUND;
 import static dev.mover.faults.history.Outcome.OK;
@@ -28,7 +29,54 @@ final class HistoryCheckerTest {
   }
 
   @Test
-  void detectsLostRef() {
+  void detectsAPushThatTheReflogLacks() {
+    appendCall(createPush(ABSENT_REF, "a"), OK);
+    appendCall(createReflogRead("a"), OK);
+    appendCall(createPush("a", "b"), OK);
+    assertViolation(createReflogRead("a"), OK, Promise.COMPLETE_REFLOG);
+  }
+
+  @Test
+  void detectsAReflogEntryOfARefusedPush() {
+    appendCall(createPush(ABSENT_REF, "a"), UNKNOWN);
+    appendCall(createPush("a", "b"), REFUSED);
+    appendCall(createReflogRead("a"), OK);
+    assertViolation(createReflogRead("a", "b"), OK, Promise.COMPLETE_REFLOG);
+  }
+
+  @Test
+  void detectsAReflogThatShrinks() {
+    appendCall(createPush(ABSENT_REF, "a"), UNKNOWN);
+    appendCall(createReflogRead("a"), OK);
+    assertViolation(createReflogRead(), OK, Promise.COMPLETE_REFLOG);
+  }
+
+  @Test
+  void detectsAReflogEntryWithAnotherSubject() {
+    appendCall(new Operation.PolicyProbe(Set.of(), "git", "other", "main", "a"), OK);
+    assertViolation(createReflogRead("a"), OK, Promise.COMPLETE_REFLOG);
+  }
+
+  @Test
+  void detectsALostPolicy() {
+    appendCall(new Operation.PolicyWrite(1, Set.of()), UNKNOWN);
+    appendCall(new Operation.PolicyWrite(2, Set.of()), OK);
+    appendCall(new Operation.PolicyRead(1, Set.of()), OK);
+    assertViolation(new Operation.PolicyRead(0, Set.of()), OK, Promise.ENFORCED_POLICY);
+  }
+
+  @Test
+  void detectsAPushThatThePolicyForbids() {
+    Set<Operation.Rule> rules = Set.of(Operation.Rule.READ_ONLY);
+    appendCall(new Operation.PolicyWrite(1, rules), OK);
+    appendCall(new Operation.PolicyRead(1, rules), OK);
+    appendCall(new Operation.PolicyProbe(rules, "git", "user", "main", "a"), REFUSED);
+    appendCall(new Operation.PolicyRead(1, rules), OK);
+    appendCall(new Operation.PolicyProbe(rules, "git", "user", "main", "b"), OK);
+    assertViolation(new Operation.PolicyRead(1, rules), OK, Promise.ENFORCED_POLICY);
+  }
+
+  @Test void detectsLostRef() {
     appendCall(createPush(ABSENT_REF, "a"), OK);
     assertViolation(new Operation.RefRead(Map.of()), OK, Promise.DURABLE_WRITES);
   }
@@ -350,6 +398,13 @@ final class HistoryCheckerTest {
 
   private static Operation createAtomicPush(String oldId, String newId, String linkedId) {
     return new Operation.RefWrite("main", oldId, newId, false, Map.of("linked", linkedId));
+  }
+
+  private static Operation createReflogRead(String... ids) {
+    return new Operation.ReflogRead(
+        IntStream.range(0, ids.length)
+            .mapToObj(index -> new Operation.ReflogRead.Entry(index, index + 1, 0, "user", "main", index == 0 ? ABSENT_REF : ids[index - 1], ids[index], "CLIENT"))
+            .toList());
   }
 
   private static Operation createRefRead(String id) {

@@ -20,6 +20,8 @@ import dev.mover.gateway.http.HttpListener;
 import dev.mover.gateway.http.HttpService;
 import dev.mover.gateway.http.TlsWarmup;
 import dev.mover.gateway.metrics.GatewayMetrics;
+import dev.mover.gateway.push.PreReceiveWebhook;
+import dev.mover.gateway.push.PushAdmission;
 import dev.mover.gateway.routing.Router;
 import dev.mover.gateway.smarthttp.GitService;
 import dev.mover.gateway.smarthttp.PushHandler;
@@ -216,11 +218,18 @@ public final class GatewayNode implements Closeable {
       Authorizer authorizer,
       Authors authors,
       Router router,
-      SpoolFactory spools) {
+      SpoolFactory spools)
+      throws IOException {
+    PushAdmission admission =
+        new PushAdmission(authors, components.register(PreReceiveWebhook.fromSettings(settings)));
     PushHandler pushes =
         components.register(
             new PushHandler(
-                router, authorizer, authors, spools, settings.get(Settings.GATEWAY_MAX_PUSH_SIZE)));
+                router,
+                authorizer,
+                admission,
+                spools,
+                settings.get(Settings.GATEWAY_MAX_PUSH_SIZE)));
     GitService service =
         new GitService(
             authenticator,

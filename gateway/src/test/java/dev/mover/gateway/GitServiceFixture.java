@@ -10,6 +10,8 @@ import dev.mover.gateway.auth.Authorizer;
 import dev.mover.gateway.auth.Authors;
 import dev.mover.gateway.auth.Tokens;
 import dev.mover.gateway.http.HttpListener;
+import dev.mover.gateway.push.PreReceiveWebhook;
+import dev.mover.gateway.push.PushAdmission;
 import dev.mover.gateway.routing.Router;
 import dev.mover.gateway.smarthttp.GitService;
 import dev.mover.gateway.smarthttp.PushHandler;
@@ -46,6 +48,7 @@ abstract class GitServiceFixture {
   final HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   FakeCluster cluster;
   Tokens tokens;
+  PreReceiveWebhook webhook;
   int port;
 
   @BeforeEach
@@ -75,7 +78,12 @@ abstract class GitServiceFixture {
             router,
             spools,
             closer.register(
-                new PushHandler(router, new Authorizer(cluster), AUTHORS, spools, MAX_PUSH_BYTES)),
+                new PushHandler(
+                    router,
+                    new Authorizer(cluster),
+                    new PushAdmission(AUTHORS, webhook),
+                    spools,
+                    MAX_PUSH_BYTES)),
             maxRequestCount);
     port =
         closer

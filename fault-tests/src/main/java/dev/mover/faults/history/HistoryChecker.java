@@ -15,8 +15,8 @@ public final class HistoryChecker {
       new RefChecker(violations::add).checkCalls(resourceCalls);
       new BlockChecker(violations::add).checkCalls(resourceCalls);
       CleanupChecker.checkCalls(resourceCalls, violations::add);
-new ReflogChecker(violations::add).checkCalls(resourceCalls);
-PolicyChecker.checkCalls(resourceCalls, violations::add);
+      new ReflogChecker(violations::add).checkCalls(resourceCalls);
+      PolicyChecker.checkCalls(resourceCalls, violations::add);
     }
     PauseChecker.checkCalls(calls, violations::add);
     CutoverChecker.checkCalls(calls, violations::add);

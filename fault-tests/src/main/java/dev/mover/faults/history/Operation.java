@@ -53,7 +53,15 @@ public sealed interface Operation {
 
   /** Consecutive entries up to the newest, oldest first, as an admin token sees them. */
   record ReflogRead(List<Entry> entries) implements Operation {
-    public record Entry(long position, long version, long timeMillis, String subject, String ref, String oldId, String newId, String origin) {}
+    public record Entry(
+        long position,
+        long version,
+        long timeMillis,
+        String subject,
+        String ref,
+        String oldId,
+        String newId,
+        String origin) {}
   }
 
   /** What a policy can refuse. */
@@ -76,7 +84,9 @@ public sealed interface Operation {
    * @param refusingRules each of these would refuse the push, or hide a listed ref
    * @param newId the commit that only this push writes to {@code ref}; empty for a listing
    */
-  record PolicyProbe(Set<Rule> refusingRules, String program, String subject, String ref, String newId) implements Operation {}
+  record PolicyProbe(
+      Set<Rule> refusingRules, String program, String subject, String ref, String newId)
+      implements Operation {}
 
   /**
    * A write or trim. The writes of a volume are numbered from 1.

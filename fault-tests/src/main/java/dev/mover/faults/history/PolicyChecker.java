@@ -1,18 +1,18 @@
 package dev.mover.faults.history;
 
-import java.util.HashSet;
-import java.util.Map;
-import java.util.List;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.function.Consumer;
-import java.util.Set;
-import java.util.ArrayList;
-import java.util.Optional;
 import dev.mover.faults.history.Operation.PolicyProbe;
 import dev.mover.faults.history.Operation.PolicyRead;
 import dev.mover.faults.history.Operation.PolicyWrite;
 import dev.mover.faults.history.Violation.Promise;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Checks that one repository's policy behaves as a register, and decides each probe. One client
@@ -35,8 +35,11 @@ final class PolicyChecker {
       if (call.operation() instanceof PolicyProbe) {
         probes.add(call);
       } else if (call.operation() instanceof PolicyRead read && call.outcome() == Outcome.OK) {
-        if (!isCurrent(call, read, writesByGeneration) || (!read.equals(previous) && !seenGenerations.add(read.generation()))) {
-          violations.accept(new Violation(Promise.ENFORCED_POLICY, "the policy was replaced or never written: " + call));
+        if (!isCurrent(call, read, writesByGeneration)
+            || (!read.equals(previous) && !seenGenerations.add(read.generation()))) {
+          violations.accept(
+              new Violation(
+                  Promise.ENFORCED_POLICY, "the policy was replaced or never written: " + call));
         } else if (read.equals(previous)) {
           probes.forEach(probe -> checkProbe(probe, read).ifPresent(violations));
         }
@@ -55,14 +58,22 @@ final class PolicyChecker {
             : write.operation().equals(new PolicyWrite(read.generation(), read.rules()))
                 && !write.outcome().isRefusal()
                 && write.startMicros() <= call.endMicros();
-    long writtenMicros = write == null ? Long.MIN_VALUE : write.outcome() == Outcome.OK ? write.endMicros() : Long.MAX_VALUE;
+    long writtenMicros =
+        write == null
+            ? Long.MIN_VALUE
+            : write.outcome() == Outcome.OK ? write.endMicros() : Long.MAX_VALUE;
     return isWritten
         && writesByGeneration.values().stream()
-            .noneMatch(later -> later.outcome() == Outcome.OK && later.startMicros() > writtenMicros && later.endMicros() < call.startMicros());
+            .noneMatch(
+                later ->
+                    later.outcome() == Outcome.OK
+                        && later.startMicros() > writtenMicros
+                        && later.endMicros() < call.startMicros());
   }
 
   private static Optional<Violation> checkProbe(Call call, PolicyRead policy) {
-    boolean isAllowed = Collections.disjoint(((PolicyProbe) call.operation()).refusingRules(), policy.rules());
+    boolean isAllowed =
+        Collections.disjoint(((PolicyProbe) call.operation()).refusingRules(), policy.rules());
     return call.outcome() == (isAllowed ? Outcome.REFUSED : Outcome.OK)
         ? Optional.of(new Violation(Promise.ENFORCED_POLICY, call + " contradicts " + policy))
         : Optional.empty();

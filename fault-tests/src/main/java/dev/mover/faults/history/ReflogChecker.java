@@ -1,20 +1,20 @@
 package dev.mover.faults.history;
 
 import com.google.common.collect.HashBasedTable;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.TreeMap;
-import com.google.errorprone.annotations.FormatMethod;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.HashMap;
-import java.util.function.Consumer;
-import java.util.Objects;
-import com.google.common.collect.Table;
 import com.google.common.collect.ImmutableSortedSet;
-import java.util.NavigableMap;
+import com.google.common.collect.Table;
+import com.google.errorprone.annotations.FormatMethod;
 import dev.mover.faults.history.Operation.ReflogRead;
 import dev.mover.faults.history.Violation.Promise;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that one repository's reflog only grows, that each ref's entries form a chain, and that
@@ -38,15 +38,18 @@ final class ReflogChecker {
   void checkCalls(List<Call> calls) {
     calls.forEach(this::addCall);
     // An import merges the pushes of its source, and those are not recorded as calls to mover.
-    boolean isImported = entriesByPosition.values().stream().anyMatch(entry -> !entry.origin().equals("CLIENT"));
-    if (entriesByPosition.isEmpty() || entriesByPosition.lastKey() == entriesByPosition.size() - 1) {
+    boolean isImported =
+        entriesByPosition.values().stream().anyMatch(entry -> !entry.origin().equals("CLIENT"));
+    if (entriesByPosition.isEmpty()
+        || entriesByPosition.lastKey() == entriesByPosition.size() - 1) {
       checkChains();
       if (!isImported) {
         entriesByPosition.values().forEach(this::checkEntry);
         pushesByRefAndNewId.cellSet().forEach(this::checkPush);
       }
     }
-    RegisterOrderChecker.findViolation("the reflog", observations).ifPresent(violation -> report("%s", violation));
+    RegisterOrderChecker.findViolation("the reflog", observations)
+        .ifPresent(violation -> report("%s", violation));
   }
 
   private void addCall(Call call) {
@@ -78,14 +81,16 @@ final class ReflogChecker {
     }
     lastReadStartMicros = Math.max(lastReadStartMicros, call.startMicros());
     long entryCount = read.entries().isEmpty() ? 0 : read.entries().getLast().position() + 1;
-    observations.add(new RegisterOrderChecker.Observation(call, false, ImmutableSortedSet.of(entryCount)));
+    observations.add(
+        new RegisterOrderChecker.Observation(call, false, ImmutableSortedSet.of(entryCount)));
   }
 
   private void checkChains() {
     Map<String, String> values = new HashMap<>();
     long version = 0;
     for (ReflogRead.Entry entry : entriesByPosition.values()) {
-      String previousId = Objects.requireNonNullElse(values.put(entry.ref(), entry.newId()), Operation.ABSENT_REF);
+      String previousId =
+          Objects.requireNonNullElse(values.put(entry.ref(), entry.newId()), Operation.ABSENT_REF);
       if (!previousId.equals(entry.oldId()) || entry.version() < version) {
         report("%s follows the value %s and version %d", entry, previousId, version);
       }
@@ -98,12 +103,15 @@ final class ReflogChecker {
       return;
     }
     Push push = pushesByRefAndNewId.get(entry.ref(), entry.newId());
-    boolean isRepeated = positionsByRefAndNewId.put(entry.ref(), entry.newId(), entry.position()) != null;
-if (push == null
+    boolean isRepeated =
+        positionsByRefAndNewId.put(entry.ref(), entry.newId(), entry.position()) != null;
+    if (push == null
         || push.call.outcome().isRefusal()
         || !(push.subject.isEmpty() || push.subject.equals(entry.subject()))
         || isRepeated) {
-      report("%s is repeated, or its push was refused, not sent or another subject's: %s", entry, push);
+      report(
+          "%s is repeated, or its push was refused, not sent or another subject's: %s",
+          entry, push);
     }
   }
 
@@ -119,7 +127,8 @@ if (push == null
       }
     } else if (call.operation() instanceof Operation.PolicyProbe) {
       // It has one entry, so it is ordered with the reads like a write of the entry count.
-      observations.add(new RegisterOrderChecker.Observation(call, true, ImmutableSortedSet.of(position + 1)));
+      observations.add(
+          new RegisterOrderChecker.Observation(call, true, ImmutableSortedSet.of(position + 1)));
     }
   }
 

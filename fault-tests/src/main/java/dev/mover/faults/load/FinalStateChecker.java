@@ -67,7 +67,13 @@ record FinalStateChecker(
   }
 
   void readFinalPolicy(PolicyClient client) {
-    awaitPromise(Promise.RECOVERY, client.getResource().name() + " has a readable policy and reflog", () -> { client.readFinalState(); return true; });
+    awaitPromise(
+        Promise.RECOVERY,
+        client.getResource().name() + " has a readable policy and reflog",
+        () -> {
+          client.readFinalState();
+          return true;
+        });
   }
 
   void checkResource(ResourceClient client) {

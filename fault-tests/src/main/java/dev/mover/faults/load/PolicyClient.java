@@ -1,33 +1,33 @@
 package dev.mover.faults.load;
 
-import java.util.regex.Pattern;
-import java.io.IOException;
-import dev.mover.faults.history.Operation;
-import java.util.Map;
-import java.util.Arrays;
-import com.google.common.collect.Iterables;
-import dev.mover.bench.client.GitCommand;
-import org.eclipse.jgit.lib.ObjectInserter;
-import java.util.stream.Collectors;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
-import org.eclipse.jgit.lib.FileMode;
-import java.util.EnumSet;
-import java.io.Closeable;
-import java.net.URI;
-import org.eclipse.jgit.lib.Repository;
-import org.eclipse.jgit.lib.Constants;
-import java.nio.file.Path;
-import java.util.Set;
-import org.eclipse.jgit.storage.file.FileRepositoryBuilder;
-import dev.mover.faults.history.Outcome;
-import java.util.List;
-import org.eclipse.jgit.lib.CommitBuilder;
-import org.eclipse.jgit.lib.PersonIdent;
-import org.eclipse.jgit.lib.TreeFormatter;
+import dev.mover.bench.client.GitCommand;
+import dev.mover.faults.history.Operation;
 import dev.mover.faults.history.Operation.Rule;
+import dev.mover.faults.history.Outcome;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.eclipse.jgit.api.Git;
 import org.eclipse.jgit.api.errors.GitAPIException;
+import org.eclipse.jgit.lib.CommitBuilder;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.FileMode;
+import org.eclipse.jgit.lib.ObjectInserter;
+import org.eclipse.jgit.lib.PersonIdent;
+import org.eclipse.jgit.lib.Repository;
+import org.eclipse.jgit.lib.TreeFormatter;
+import org.eclipse.jgit.storage.file.FileRepositoryBuilder;
 import org.eclipse.jgit.transport.PushResult;
 import org.eclipse.jgit.transport.RemoteRefUpdate;
 import org.eclipse.jgit.transport.UsernamePasswordCredentialsProvider;
@@ -47,7 +47,8 @@ final class PolicyClient implements Closeable {
   private static final int MAX_BLOB_BYTES = 4096;
   private static final int RECENT_ENTRY_COUNT = 30;
   private static final int TIMEOUT_SECONDS = 180;
-  private static final Pattern POLICY_REFUSAL = Pattern.compile("is protected|is hidden|size limit is|is read-only");
+  private static final Pattern POLICY_REFUSAL =
+      Pattern.compile("is protected|is hidden|size limit is|is read-only");
 
   private final ClientContext context;
   private final ClientContext writerContext;
@@ -57,7 +58,8 @@ final class PolicyClient implements Closeable {
   private final Set<Rule> appliedRules = EnumSet.noneOf(Rule.class);
   private long generation;
 
-  PolicyClient(ClientContext context, Resource resource, String token, Path directory) throws IOException {
+  PolicyClient(ClientContext context, Resource resource, String token, Path directory)
+      throws IOException {
     this.context = context;
     this.writerContext = context.forkContext();
     this.resource = resource;
@@ -70,9 +72,12 @@ final class PolicyClient implements Closeable {
   }
 
   static String createToken(ClientContext context, String prefix) throws IOException {
-    return context.selectGateway().api()
+    return context
+        .selectGateway()
+        .api()
         .post("/tokens", Map.of("scope", "write", "resource", prefix + "/*", "subject", SUBJECT))
-        .path("token").asText();
+        .path("token")
+        .asText();
   }
 
   Resource getResource() {
@@ -90,12 +95,18 @@ final class PolicyClient implements Closeable {
         resource.getHistoryKey(),
         "/repositories/policy",
         Map.of(
-            "name", resource.name(),
-            "clear", true,
-            "protect", rules.contains(Rule.PROTECTED_REF) ? List.of(marker, PROTECTED_REF) : List.of(marker),
-            "hide", rules.contains(Rule.HIDDEN_REF) ? List.of(HIDDEN_PREFIX + "*") : List.of(),
-            "maxBlobBytes", rules.contains(Rule.BLOB_LIMIT) ? MAX_BLOB_BYTES : 0,
-            "readOnly", rules.contains(Rule.READ_ONLY)),
+            "name",
+            resource.name(),
+            "clear",
+            true,
+            "protect",
+            rules.contains(Rule.PROTECTED_REF) ? List.of(marker, PROTECTED_REF) : List.of(marker),
+            "hide",
+            rules.contains(Rule.HIDDEN_REF) ? List.of(HIDDEN_PREFIX + "*") : List.of(),
+            "maxBlobBytes",
+            rules.contains(Rule.BLOB_LIMIT) ? MAX_BLOB_BYTES : 0,
+            "readOnly",
+            rules.contains(Rule.READ_ONLY)),
         _ -> write);
   }
 
@@ -135,9 +146,13 @@ final class PolicyClient implements Closeable {
             Rule.READ_ONLY, policy.path("readOnly").asBoolean());
     Operation read =
         new Operation.PolicyRead(
-            patterns.isEmpty() ? 0 : Long.parseLong(patterns.get(0).asText().substring(GENERATION_PREFIX.length())),
+            patterns.isEmpty()
+                ? 0
+                : Long.parseLong(patterns.get(0).asText().substring(GENERATION_PREFIX.length())),
             Maps.filterValues(isSet, Boolean::booleanValue).keySet());
-    context.history().recordCall(startMicros, resource.getHistoryKey(), gateway.id(), read, Outcome.OK, "");
+    context
+        .history()
+        .recordCall(startMicros, resource.getHistoryKey(), gateway.id(), read, Outcome.OK, "");
   }
 
   private void listHiddenRefs(boolean usesJgit) throws IOException {
@@ -148,19 +163,29 @@ final class PolicyClient implements Closeable {
     try {
       listing =
           usesJgit
-              ? local.lsRemote().setRemote(url).setCredentialsProvider(createCredentials()).setTimeout(TIMEOUT_SECONDS).call().toString()
+              ? local
+                  .lsRemote()
+                  .setRemote(url)
+                  .setCredentialsProvider(createCredentials())
+                  .setTimeout(TIMEOUT_SECONDS)
+                  .call()
+                  .toString()
               : runStockGit(url, "ls-remote", url);
     } catch (GitAPIException e) {
       throw new IOException(e);
     }
-    Operation probe = new Operation.PolicyProbe(Set.of(Rule.HIDDEN_REF), getProgram(usesJgit), SUBJECT, "", "");
+    Operation probe =
+        new Operation.PolicyProbe(Set.of(Rule.HIDDEN_REF), getProgram(usesJgit), SUBJECT, "", "");
     Outcome outcome = listing.contains(HIDDEN_PREFIX) ? Outcome.OK : Outcome.REFUSED;
-    context.history().recordCall(startMicros, resource.getHistoryKey(), gateway.id(), probe, outcome, "");
+    context
+        .history()
+        .recordCall(startMicros, resource.getHistoryKey(), gateway.id(), probe, outcome, "");
   }
 
   /** Sends a push that {@code rule} would refuse. A root commit rewinds any existing ref. */
   private void pushRootCommit(Rule rule, boolean usesJgit) throws IOException {
-    String commitId = createRootCommit(rule == Rule.BLOB_LIMIT ? MAX_BLOB_BYTES + 1 : MAX_BLOB_BYTES);
+    String commitId =
+        createRootCommit(rule == Rule.BLOB_LIMIT ? MAX_BLOB_BYTES + 1 : MAX_BLOB_BYTES);
     String ref =
         switch (rule) {
           case PROTECTED_REF -> PROTECTED_REF;
@@ -169,13 +194,24 @@ final class PolicyClient implements Closeable {
         };
     Gateway gateway = context.selectGateway();
     long startMicros = context.history().getTimeMicros();
-    String failure = sendPush(gateway.stockGit().getRepositoryUrl(resource.name()), "+" + commitId + ":" + ref, usesJgit);
-    Outcome outcome = failure.isEmpty() ? Outcome.OK : POLICY_REFUSAL.matcher(failure).find() ? Outcome.REFUSED : Outcome.UNKNOWN;
+    String failure =
+        sendPush(
+            gateway.stockGit().getRepositoryUrl(resource.name()),
+            "+" + commitId + ":" + ref,
+            usesJgit);
+    Outcome outcome =
+        failure.isEmpty()
+            ? Outcome.OK
+            : POLICY_REFUSAL.matcher(failure).find() ? Outcome.REFUSED : Outcome.UNKNOWN;
     // Until the protected ref is known to exist, an accepted push may have created it.
-    boolean mayCreate = rule == Rule.PROTECTED_REF && outcome == Outcome.OK && !appliedRules.contains(rule);
+    boolean mayCreate =
+        rule == Rule.PROTECTED_REF && outcome == Outcome.OK && !appliedRules.contains(rule);
     Set<Rule> refusingRules = EnumSet.of(Rule.READ_ONLY, mayCreate ? Rule.READ_ONLY : rule);
-    Operation probe = new Operation.PolicyProbe(refusingRules, getProgram(usesJgit), SUBJECT, ref, commitId);
-    context.history().recordCall(startMicros, resource.getHistoryKey(), gateway.id(), probe, outcome, failure);
+    Operation probe =
+        new Operation.PolicyProbe(refusingRules, getProgram(usesJgit), SUBJECT, ref, commitId);
+    context
+        .history()
+        .recordCall(startMicros, resource.getHistoryKey(), gateway.id(), probe, outcome, failure);
     if (outcome == Outcome.OK) {
       appliedRules.add(rule);
     }
@@ -190,16 +226,25 @@ final class PolicyClient implements Closeable {
       }
       PushResult result =
           Iterables.getOnlyElement(
-              local.push().setRemote(url).add(refSpec).setCredentialsProvider(createCredentials()).setTimeout(TIMEOUT_SECONDS).call());
+              local
+                  .push()
+                  .setRemote(url)
+                  .add(refSpec)
+                  .setCredentialsProvider(createCredentials())
+                  .setTimeout(TIMEOUT_SECONDS)
+                  .call());
       RemoteRefUpdate update = Iterables.getOnlyElement(result.getRemoteUpdates());
-      return update.getStatus() == RemoteRefUpdate.Status.OK ? "" : update.getStatus() + ": " + update.getMessage();
+      return update.getStatus() == RemoteRefUpdate.Status.OK
+          ? ""
+          : update.getStatus() + ": " + update.getMessage();
     } catch (IOException | GitAPIException e) {
       return e.toString();
     }
   }
 
   private String runStockGit(String url, String... arguments) throws IOException {
-    return new GitCommand(URI.create(url), token, context.getTrust()).run(local.getRepository().getDirectory().toPath(), arguments);
+    return new GitCommand(URI.create(url), token, context.getTrust())
+        .run(local.getRepository().getDirectory().toPath(), arguments);
   }
 
   private UsernamePasswordCredentialsProvider createCredentials() {

@@ -140,8 +140,8 @@ final class RepositoryClient implements ResourceClient {
       Map<String, String> refs =
           Splitter.on('\n').omitEmptyStrings().withKeyValueSeparator(' ').split(content);
       recordCall(startMicros, gateway, new Operation.RefRead(refs), Outcome.OK, "");
-ReflogReads.readNewestEntries(context, resource, Integer.MAX_VALUE);
-return content;
+      ReflogReads.readNewestEntries(context, resource, Integer.MAX_VALUE);
+      return content;
     } finally {
       DurableFiles.deleteRecursively(clone);
     }

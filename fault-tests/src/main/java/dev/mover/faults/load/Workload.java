@@ -35,7 +35,7 @@ public final class Workload implements Closeable {
   private static final int CLONED_REPOSITORY_COUNT = 3;
   private static final int VOLUME_COUNT = 4;
   private static final int POLICY_REPOSITORY_COUNT = 2;
-private static final int LIFECYCLE_NAME_COUNT = 6;
+  private static final int LIFECYCLE_NAME_COUNT = 6;
   private static final int MOVE_CLIENT_COUNT = 4;
   private static final int COLD_RESOURCES_PER_VOLUME = 10;
   private static final int FINAL_CHECK_CONCURRENCY = 32;
@@ -43,8 +43,8 @@ private static final int LIFECYCLE_NAME_COUNT = 6;
   private static final Duration LIFECYCLE_THINK_TIME = Duration.ofMillis(200);
   private static final Duration SOURCE_THINK_TIME = Duration.ofMillis(400);
   private static final Duration PROBE_THINK_TIME = Duration.ofMillis(300);
-private static final Duration POLICY_THINK_TIME = Duration.ofSeconds(3);
-private static final Duration FEED_THINK_TIME = Duration.ofMillis(200);
+  private static final Duration POLICY_THINK_TIME = Duration.ofSeconds(3);
+  private static final Duration FEED_THINK_TIME = Duration.ofMillis(200);
   private static final Duration OPERATOR_THINK_TIME = Duration.ofSeconds(1);
   private static final Duration SETUP_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration STOP_TIMEOUT = Duration.ofMinutes(4);
@@ -65,7 +65,7 @@ private static final Duration FEED_THINK_TIME = Duration.ofMillis(200);
   private final List<String> namespaces = new ArrayList<>();
   private final List<ImportClient> importers = new ArrayList<>();
   private final List<PolicyClient> policyClients = new ArrayList<>();
-private final CorruptedReplicas corruptedReplicas = new CorruptedReplicas();
+  private final CorruptedReplicas corruptedReplicas = new CorruptedReplicas();
   private volatile boolean stopped;
 
   /** {@code gatewayUrls} maps the id under which a gateway appears in the history to its URL. */
@@ -176,10 +176,18 @@ private final CorruptedReplicas corruptedReplicas = new CorruptedReplicas();
   /** Adds repositories whose policies change, each with a local one below {@code directory}. */
   public void startPolicyClients(String prefix, Path directory) throws IOException {
     List<String> tokens = new ArrayList<>();
-    Polling.waitUntil("a user's token is created", SETUP_TIMEOUT, () -> tokens.add(PolicyClient.createToken(context, prefix)));
+    Polling.waitUntil(
+        "a user's token is created",
+        SETUP_TIMEOUT,
+        () -> tokens.add(PolicyClient.createToken(context, prefix)));
     for (int index = 0; index < POLICY_REPOSITORY_COUNT; index++) {
       Resource resource = createResource(Resource.Kind.REPOSITORY, prefix + "/policy-" + index);
-      PolicyClient client = new PolicyClient(context.forkContext(), resource, tokens.getFirst(), directory.resolve("policy-" + index));
+      PolicyClient client =
+          new PolicyClient(
+              context.forkContext(),
+              resource,
+              tokens.getFirst(),
+              directory.resolve("policy-" + index));
       policyClients.add(client);
       otherClients.add(client);
       startLoop(POLICY_THINK_TIME, client::writePolicy);
@@ -230,7 +238,7 @@ private final CorruptedReplicas corruptedReplicas = new CorruptedReplicas();
     }
     ParallelTasks.runAll(writers, FINAL_CHECK_CONCURRENCY, checker::checkResource);
     policyClients.forEach(checker::readFinalPolicy);
-checker.checkNoLeftovers();
+    checker.checkNoLeftovers();
     return moveCounts;
   }
 

@@ -1,6 +1,5 @@
 package dev.mover.faults.history;
 
-import java.util.stream.IntStream;
 import static dev.mover.faults.history.Operation.ABSENT_REF;
 import static dev.mover.faults.history.Outcome.NOT_FOUND;
 import static dev.mover.faults.history.Outcome.OK;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Each test checks a valid history, then adds the call that breaks one promise. */
@@ -76,7 +76,8 @@ final class HistoryCheckerTest {
     assertViolation(new Operation.PolicyRead(1, rules), OK, Promise.ENFORCED_POLICY);
   }
 
-  @Test void detectsLostRef() {
+  @Test
+  void detectsLostRef() {
     appendCall(createPush(ABSENT_REF, "a"), OK);
     assertViolation(new Operation.RefRead(Map.of()), OK, Promise.DURABLE_WRITES);
   }
@@ -403,7 +404,17 @@ final class HistoryCheckerTest {
   private static Operation createReflogRead(String... ids) {
     return new Operation.ReflogRead(
         IntStream.range(0, ids.length)
-            .mapToObj(index -> new Operation.ReflogRead.Entry(index, index + 1, 0, "user", "main", index == 0 ? ABSENT_REF : ids[index - 1], ids[index], "CLIENT"))
+            .mapToObj(
+                index ->
+                    new Operation.ReflogRead.Entry(
+                        index,
+                        index + 1,
+                        0,
+                        "user",
+                        "main",
+                        index == 0 ? ABSENT_REF : ids[index - 1],
+                        ids[index],
+                        "CLIENT"))
             .toList());
   }
 

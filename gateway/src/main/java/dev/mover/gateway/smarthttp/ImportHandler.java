@@ -31,7 +31,7 @@ record ImportHandler(Router router, SpoolFactory spools, PushHandler pushes) {
     exchange.setContentType("application/x-protobuf");
     Attributes attributes = router.readAttributes(repository, GitRequests.encodeGetHead());
     RefSet.Builder changedRefs = attributes.getClientChangedRefs().toBuilder();
-    if (attributes.hasLastImport() && pushes.getAuthors().isUpgraded().getAsBoolean()) {
+    if (attributes.hasLastImport() && pushes.getAdmission().authors().isUpgraded().getAsBoolean()) {
       changedRefs.mergeFrom(readClientChanges(repository));
     }
     exchange.finishResponse(
@@ -69,7 +69,9 @@ record ImportHandler(Router router, SpoolFactory spools, PushHandler pushes) {
       boolean isRestore =
           claims.isAdmin() && exchange.getHeader(ImportRequest.RESTORE_HEADER_NAME) != null;
       Author author =
-          pushes.getAuthors().createAuthor(claims).toBuilder().setSkipsPolicy(isRestore).build();
+          pushes.getAdmission().admitImport(repository, claims, push).toBuilder()
+              .setSkipsPolicy(isRestore)
+              .build();
       ByteString outcome = commitWrite(repository, author, request, spool);
       for (PushOutcome.Rejection rejection : PushOutcome.parseFrom(outcome).getRejectionsList()) {
         if (rejection.getCommandRangesCount() == 0) {

@@ -10,7 +10,9 @@ import dev.mover.gateway.auth.Claims;
 import dev.mover.gateway.http.Exchange;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.gateway.http.HttpService;
+import dev.mover.gateway.push.PushAdmission;
 import dev.mover.gateway.routing.Router;
+import dev.mover.git.proto.Author;
 import dev.mover.git.wire.GitRequests;
 import dev.mover.git.wire.PushReport;
 import dev.mover.git.wire.PushRequest;
@@ -54,12 +56,12 @@ public final class PushHandler implements Closeable {
   /** Starts the write of one push, and yields its committed outcome. */
   @FunctionalInterface
   private interface PushWriter {
-    CompletableFuture<ByteString> startWrite() throws IOException;
+    CompletableFuture<ByteString> startWrite(Author author) throws IOException;
   }
 
   private final Router router;
   private final Authorizer authorizer;
-  private final Authors authors;
+  private final PushAdmission admission;
   private final SpoolFactory spools;
   private final long maxPushBytes;
   private final PushKeepalives keepalives = new PushKeepalives(KEEPALIVE_INTERVAL);
@@ -67,11 +69,11 @@ public final class PushHandler implements Closeable {
   public PushHandler(
       Router router,
       Authorizer authorizer,
-      Authors authors,
+      PushAdmission admission,
       SpoolFactory spools,
       long maxPushBytes) {
     this.authorizer = authorizer;
-    this.authors = authors;
+    this.admission = admission;
     this.router = router;
     this.spools = spools;
     this.maxPushBytes = maxPushBytes;
@@ -111,8 +113,8 @@ public final class PushHandler implements Closeable {
         .thenApply(Optional::of);
   }
 
-  Authors getAuthors() {
-    return authors;
+  PushAdmission getAdmission() {
+    return admission;
   }
 
   @Override
@@ -160,12 +162,10 @@ public final class PushHandler implements Closeable {
       throws IOException {
     Duration allowance = computeTransferAllowance(spool.getSizeBytes());
     PushWriter writer =
-        () ->
+        author ->
             CompletableFuture.completedFuture(
                 router.writeWithAllowance(
-                    repository,
-                    GitRequests.encodePush(authors.createAuthor(claims), spool),
-                    allowance));
+                    repository, GitRequests.encodePush(author, spool), allowance));
     try {
       forwardPush(
               exchange,
@@ -184,9 +184,7 @@ public final class PushHandler implements Closeable {
   private CompletableFuture<ByteString> forwardBufferedPush(
       Exchange exchange, ResourceRoute repository, Claims claims, ByteString body) {
     PushWriter writer =
-        () ->
-            router.writeAsync(
-                repository, GitRequests.encodeBufferedPush(authors.createAuthor(claims), body));
+        author -> router.writeAsync(repository, GitRequests.encodeBufferedPush(author, body));
     ByteString.Output report = ByteString.newOutput();
     try {
       return forwardPush(
@@ -210,13 +208,16 @@ public final class PushHandler implements Closeable {
       return CompletableFuture.completedFuture(report);
     }
     PushKeepalives.Registration registration = keepalives.registerPush(request, exchange);
-    CompletableFuture<ByteString> write;
-    try {
-      write = writer.startWrite();
-    } catch (IOException | RuntimeException e) {
-      write = CompletableFuture.failedFuture(e);
-    }
-    return write
+    return admission
+        .admitPushAsync(repository, claims, request)
+        .thenCompose(
+            author -> {
+              try {
+                return writer.startWrite(author);
+              } catch (IOException e) {
+                return CompletableFuture.failedFuture(e);
+              }
+            })
         .exceptionallyCompose(failure -> confirmFailure(repository, claims, failure))
         .handleAsync(
             (outcome, failure) -> {
@@ -225,6 +226,9 @@ public final class PushHandler implements Closeable {
                   reportOutcome(request, outcome, report);
                 } else if (unwrapFailure(failure) instanceof AccessException refusal) {
                   reportFailure(exchange, repository.getId(), request, refusal, report);
+                } else if (unwrapFailure(failure) instanceof HttpError refusal
+                    && request.expectsReport()) {
+                  PushReport.writeRefusal(request, refusal.getMessage(), report);
                 } else {
                   throw new CompletionException(unwrapFailure(failure));
                 }

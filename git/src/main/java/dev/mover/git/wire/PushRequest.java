@@ -49,6 +49,12 @@ public record PushRequest(int commandCount, Set<String> capabilities, Source sou
     void visitCommand(int index, Command command) throws IOException;
   }
 
+  /** Receives the push options in order, as binary strings. */
+  @FunctionalInterface
+  public interface OptionVisitor {
+    void visitOption(String option) throws IOException;
+  }
+
   public static PushRequest parse(Source source) throws IOException {
     return parse(source, (_, _) -> {});
   }
@@ -60,6 +66,17 @@ public record PushRequest(int commandCount, Set<String> capabilities, Source sou
    */
   @CanIgnoreReturnValue
   public static PushRequest parse(Source source, Visitor visitor) throws IOException {
+    return parse(source, visitor, _ -> {});
+  }
+
+  public void visitOptions(OptionVisitor options) throws IOException {
+    if (capabilities.contains("push-options")) {
+      var _ = parse(source, (_, _) -> {}, options);
+    }
+  }
+
+  private static PushRequest parse(Source source, Visitor visitor, OptionVisitor options)
+      throws IOException {
     InputStream input = source.openBody();
     int commandCount = 0;
     Set<String> capabilities = Set.of();
@@ -90,6 +107,7 @@ public record PushRequest(int commandCount, Set<String> capabilities, Source sou
     if (capabilities.contains("push-options")) {
       for (String option; (option = PacketLines.readLine(input)) != null; ) {
         sectionBytes = addLineLength(sectionBytes, option);
+        options.visitOption(option);
       }
     }
     return new PushRequest(commandCount, capabilities, source);

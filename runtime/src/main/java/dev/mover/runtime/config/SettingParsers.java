@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Ints;
 import dev.mover.runtime.text.Durations;
+import java.net.URI;
 import java.time.Duration;
 
 /** Value parsers for {@link Setting} definitions. */
@@ -42,5 +43,14 @@ public final class SettingParsers {
         "'%s' is neither true nor false",
         text);
     return Boolean.parseBoolean(text);
+  }
+
+  static String parseOptionalUrl(String text) {
+    URI url = URI.create(text);
+    if (!text.isEmpty()
+        && (url.getHost() == null || url.getUserInfo() != null || !text.matches("https?://.*"))) {
+      throw new IllegalArgumentException("expected an http:// or https:// URL without credentials");
+    }
+    return text;
   }
 }

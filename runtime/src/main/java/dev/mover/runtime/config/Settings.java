@@ -177,6 +177,27 @@ public final class Settings {
   public static final Setting<Long> GATEWAY_MAX_PUSH_SIZE =
       define("gateway.maxPushSize", "16GiB", Sizes::parse, "Largest request body of one push.");
 
+  public static final Setting<String> GATEWAY_PRE_RECEIVE_URL =
+      define(
+          "gateway.preReceiveUrl",
+          "",
+          SettingParsers::parseOptionalUrl,
+          "The webhook that must accept each push; none if empty.");
+
+  public static final Setting<Duration> GATEWAY_PRE_RECEIVE_TIMEOUT =
+      define(
+          "gateway.preReceiveTimeout",
+          "10s",
+          SettingParsers::parsePositiveDuration,
+          "Time after which a push is refused if the pre-receive webhook has not answered.");
+
+  public static final Setting<String> GATEWAY_PRE_RECEIVE_SECRET_FILE =
+      define(
+          "gateway.preReceiveSecretFile",
+          "",
+          text -> text,
+          "Absolute path of the key that signs the requests to the pre-receive webhook; none if empty.");
+
   public static final Setting<Long> GATEWAY_MAX_SPOOL_SIZE =
       define(
           "gateway.maxSpoolSize",

@@ -75,6 +75,7 @@ final class UpgradeAcceptanceTest {
       assertWrites();
       assertThat(gateway.postJson("/sweeps", Map.of()).toString()).doesNotContain("DIVERGED");
 
+      assertReflogAndPolicySurviveAMove("acme/resident", "ns-1");
       assertRebuildRestoresNames();
       assertThat(revoked.sendRequest("GET", "/api/v1/nodes", "").statusCode()).isEqualTo(401);
       assertWrites();
@@ -125,6 +126,21 @@ final class UpgradeAcceptanceTest {
       assertThat(oldReplicas).hasSize(3).allSatisfy(replica -> assertThat(replica).doesNotExist());
       clients.forEach(BackgroundClient::awaitProgress);
     }
+  }
+
+  /** The repository was created and written by the previous release. */
+  private void assertReflogAndPolicySurviveAMove(String name, String destination) {
+    current.runMover("repo", "policy", name, "--protect", "refs/heads/main");
+    GitClient writer = writers.get(name);
+    String commitId = writer.commitRandomFile(100);
+    writer.runGit("push", gateway.getRepositoryUrl(name), "HEAD");
+    moveResource(name, destination);
+
+    assertThat(current.runMover("repo", "reflog", name).at("/0/newId").asText())
+        .isEqualTo(commitId);
+    assertThat(
+            writer.tryGit("push", "--force", gateway.getRepositoryUrl(name), "HEAD^:main").stderr())
+        .contains("protected");
   }
 
   private void assertFeedReportsChange(String name) {

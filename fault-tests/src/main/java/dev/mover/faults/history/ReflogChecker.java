@@ -116,7 +116,7 @@ final class ReflogChecker {
   }
 
   private void checkPush(Table.Cell<String, String, Push> push) {
-    Call call = push.getValue().call;
+    Call call = Objects.requireNonNull(push.getValue()).call;
     Long position = positionsByRefAndNewId.get(push.getRowKey(), push.getColumnKey());
     if (call.outcome() != Outcome.OK) {
       return;

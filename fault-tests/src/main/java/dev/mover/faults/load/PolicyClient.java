@@ -1,7 +1,6 @@
 package dev.mover.faults.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.mover.bench.client.GitCommand;
 import dev.mover.faults.history.Operation;
@@ -225,15 +224,16 @@ final class PolicyClient implements Closeable {
         return "";
       }
       PushResult result =
-          Iterables.getOnlyElement(
-              local
-                  .push()
-                  .setRemote(url)
-                  .add(refSpec)
-                  .setCredentialsProvider(createCredentials())
-                  .setTimeout(TIMEOUT_SECONDS)
-                  .call());
-      RemoteRefUpdate update = Iterables.getOnlyElement(result.getRemoteUpdates());
+          local
+              .push()
+              .setRemote(url)
+              .add(refSpec)
+              .setCredentialsProvider(createCredentials())
+              .setTimeout(TIMEOUT_SECONDS)
+              .call()
+              .iterator()
+              .next();
+      RemoteRefUpdate update = result.getRemoteUpdates().iterator().next();
       return update.getStatus() == RemoteRefUpdate.Status.OK
           ? ""
           : update.getStatus() + ": " + update.getMessage();

@@ -54,12 +54,14 @@ class AuthorizationAcceptanceTest extends ClusterTestBase {
     for (JsonNode route : gateway.getJson("/routes").get("items")) {
       String path = "/api/v1" + route.get("path").asText().replaceAll("\\{\\w+}", "ns-1");
       String name = path.contains("/volumes") ? VOLUME : REPOSITORY;
+      boolean hasNameQuery =
+          route.get("method").asText().equals("GET") && route.get("perResource").asBoolean();
       String branchField =
           path.endsWith("/set-head") ? ", \"branch\": \"other\", \"force\": true" : "";
       endpoints.add(
           new Endpoint(
               route.get("method").asText(),
-              path,
+              hasNameQuery ? path + "?name=" + name : path,
               "{\"name\": \"" + name + "\"" + branchField + "}",
               route.get("scope").asText(),
               route.get("perResource").asBoolean()));
@@ -86,6 +88,9 @@ class AuthorizationAcceptanceTest extends ClusterTestBase {
             "metrics /api/v1/metrics",
             "metrics /api/v1/metrics/nodes",
             "read /api/v1/repositories/changes",
+            "read /api/v1/repositories/policy?name=acme/web",
+            "read /api/v1/repositories/reflog?name=acme/web",
+            "admin /api/v1/repositories/policy",
             "read /api/v1/volumes/attach-read-only",
             "write /api/v1/volumes/attach",
             "write /api/v1/volumes/attach-for-import",

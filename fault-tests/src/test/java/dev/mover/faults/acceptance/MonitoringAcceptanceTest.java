@@ -157,9 +157,16 @@ class MonitoringAcceptanceTest extends ClusterTestBase {
     checkPost("/rebalances", Map.of("namespace", "ns-2", "to", List.of("ns-1"), "dryRun", true));
     Map<String, String> queries =
         Map.of(
-            "/repositories/show", "?name=acme/web",
-            "/repositories/deletion", "?id=unknown",
-            "/volumes/show", "?name=acme/volume");
+            "/repositories/show",
+            "?name=acme/web",
+            "/repositories/policy",
+            "?name=acme/web",
+            "/repositories/reflog",
+            "?name=acme/web",
+            "/repositories/deletion",
+            "?id=unknown",
+            "/volumes/show",
+            "?name=acme/volume");
     description
         .get("paths")
         .forEachEntry(

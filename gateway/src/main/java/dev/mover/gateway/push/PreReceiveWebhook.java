@@ -35,6 +35,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -138,7 +139,8 @@ public final class PreReceiveWebhook implements Closeable {
             HttpResponse.BodyHandlers.limiting(
                 HttpResponse.BodyHandlers.ofString(), MAX_RESPONSE_BYTES));
     try {
-      return Uninterruptibles.getUninterruptibly(response, deadline.computeCallTimeout(timeout));
+      return Objects.requireNonNull(
+          Uninterruptibles.getUninterruptibly(response, deadline.computeCallTimeout(timeout)));
     } catch (TimeoutException e) {
       response.cancel(true);
       throw createFailure("did not answer within " + Durations.format(timeout), null);

@@ -152,7 +152,7 @@ record RepositoryRecovery(
     // them.
     refs.keySet()
         .removeIf(name -> !name.startsWith(Constants.R_REFS) && !name.equals(Constants.HEAD));
-    Digest digest = Iterables.getOnlyElement(metadataDigests, Digest.EMPTY);
+    Digest digest = metadataDigests.stream().reduce(Digest.EMPTY, Digest::plus);
     for (Map.Entry<String, String> ref : refs.entrySet()) {
       digest =
           digest.plus(

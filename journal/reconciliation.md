@@ -23,6 +23,7 @@ The rule of `directory rebuild` now serves every case: the activated copy with t
 | An unread namespace returns | Another exclusive pass | A pass beside clients. It would race with each move. The price is a second outage of the directory, as long as a scan |
 | The source is sealed for an unread namespace | List an open move | Route there, as a rebuild does for a lost one. The source would be retired, and nobody would send `Activate` |
 | A lost create | List it as `recovered/NAME` | Keep its name, which users would prefer. But 0.3.0 frees that name, and four tests require so |
+| A lost `namespace remove` or `declare-lost` | Take the backup's record if it has fenced the incarnation. While the directory lists copies there, the namespace is declared lost, and the repeated command settles them | The directory's own record, as at first: the fence was lost, and the namespace counted as unread |
 | A recovery from before level 4 | Not reconciled at the upgrade | A pass then. The listed copy may have served for months, and the unlisted one would win |
 
 The directory's pass is sequential code around a planner, and the namespace's is sequential code around an interface. The simulator runs other
@@ -56,17 +57,30 @@ Reading the code found one more: a namespace that answered but could not commit 
 
 ## Size
 
-The aim was less code than 0.3.0 had, and it was missed. The classes of recovery, rebuild and `declare-lost` had 2,845 lines and have about 3,120 (measured with `wc -l`).
-A namespace's part fell from 596 to 550. The directory's part grew, because it had no reconciliation to replace. `RelistCopy` and both flags stay for the replay of old entries.
-`LostResourceSettler` is unchanged: it reports the outcomes of moves, and chooses no current copy among conflicting ones.
+The aim was less code than 0.3.0 had, and it is missed. The first count, 2,845 lines against about 3,120, did not record its files. This one does (measured with `wc -l`):
+
+| Part | Classes | 0.3.0 | Before history numbers | With them |
+|---|---|---|---|---|
+| A namespace | `NamespaceReconciler`, `NamespaceLeader`, `NamespaceRecovery`, `ReplicaVersionCheck`; formerly `LostSealRecovery`, `LostSealPlanner`, `LostWriteRecovery`, `LocalHolds` | 596 | 550 | 590 |
+| The directory | `ReconciliationPlanner`, `DirectoryReconciler`, `RebuildTransitions`, `RelistTransitions`, `CopyScanner`, `BackupSurvey`; formerly `RebuildPlanner`, `DirectoryRebuild` | 1,238 | 1,552 | 1,577 |
+| `declare-lost` | `LostResourceSettler`, `LossDeclaration`, `LossView`, `GatewayFence`, `RemovalTransitions`, `RecoveryRules` | 1,096 | 1,099 | 1,099 |
+
+The directory's part grew because it had no reconciliation to replace. A reading for duplication found too little to close the gap, so none of it was changed:
+
+| Candidate | Lines saved (estimated) | Finding |
+|---|---|---|
+| `LostResourceSettler` beside the reconciliation | 0 | They share no decision. It starts moves from old copies and reports their outcomes; the planner chooses among copies and moves no data |
+| One flag for `close_unconfirmed` and `closed_before_recovery` | 0 | Stored records of 0.3.0 have both. The first always keeps a copy, the second only if the directory's hint is derived |
+| `RelistTransitions` through `RestoreResource` | 40 | It only replays entries of 0.3.0, whose results must not change |
+| `CopyScanner` on a library's merge | 40 | Its pages throw checked exceptions |
+| One form of a resource's outcome, for the directory and the API | 25 | |
+| One survey of the backups, for the directory and a namespace | 25 | The directory's also merges heartbeats |
+| No reconciliation without the directory | 85 | A forced namespace could not serve while the directory is down, which 0.3.0 can |
 
 ## What remains
 
-- [request-outlives-recovery](bugs/request-outlives-recovery.md). The simulator excludes it.
+- [lost-create-loses-name](bugs/lost-create-loses-name.md) and [old-directory-disk-skips-pass](bugs/old-directory-disk-skips-pass.md).
 - Without the directory, a namespace sees only listings. It misses a later copy that was purged, or that moved and was reclaimed during the scan. Writes until the directory answers then end in a DIVERGED copy. No seed reached this.
 - A copy that 0.3.0 left unlisted wins at the directory's next recovery, if its epoch is higher. The other is kept as DIVERGED.
-- A directory that is recovered from a disk image of 0.3.0 has no record of a pass, looks like one that was just upgraded, and makes none.
-- A lost `namespace remove` is not restored from the backups. The namespace counts as unread until it is declared lost. An independent test by a model found this.
 - A destination that loses its own `Activate` is still unavailable until its old copy is imported.
-- `close_unconfirmed` and `closed_before_recovery` both remain. Entries of level 3 set each, and they differ: the first always keeps a copy, the second only if the directory's hint is derived.
 - The time of a pass in a large cluster was not measured. It reads what `directory rebuild` reads, and writes only the differences.

@@ -46,7 +46,10 @@ final class BackupSurvey {
   private final Set<String> revokedTokenIds = new ConcurrentSkipListSet<>();
   private DirectoryConfiguration latest = DirectoryConfiguration.getDefaultInstance();
 
-  /** With {@code isRecovery}, the directory's own records of namespaces replace the backups'. */
+  /**
+   * With {@code isRecovery}, the directory's own records of namespaces replace the backups', unless
+   * it has lost a fence.
+   */
   BackupSurvey(LocalDirectory directory, boolean isRecovery) throws IOException {
     this.directory = directory;
     this.isRecovery = isRecovery;
@@ -139,7 +142,12 @@ final class BackupSurvey {
                         : DirectoryConfiguration.getDefaultInstance());
     namespaces.clear();
     latest.getNamespacesList().forEach(namespace -> namespaces.put(namespace.getName(), namespace));
-    local.getNamespacesList().forEach(namespace -> namespaces.put(namespace.getName(), namespace));
+    for (NamespaceRecord own : local.getNamespacesList()) {
+      NamespaceRecord backup = namespaces.get(own.getName());
+      if (backup == null || !Namespaces.hasLostFence(own, backup)) {
+        namespaces.put(own.getName(), own);
+      }
+    }
     directory.heartbeats().listNodes(NodeRole.STORAGE).stream()
         .map(NodeHeartbeat::getStorage)
         .filter(report -> report.getReady() && report.getEstablished())

@@ -142,8 +142,12 @@ final class IncarnationService {
   }
 
   private IncarnationVerdict registerNamespace(StorageReport report) throws IOException {
+    RegisterNamespace.Builder builder = RegisterNamespace.newBuilder();
+    if (report.getLeader() && log.getStatus().featureLevel() >= FeatureLevel.RELEASE_0_4) {
+      builder.setHistoryNumber(report.getBackup().getHistoryNumber());
+    }
     RegisterNamespace registration =
-        RegisterNamespace.newBuilder()
+        builder
             .setNamespace(report.getNamespace())
             .addAllMembers(report.getMembersList())
             .setMembershipIndex(report.getMembershipIndex())

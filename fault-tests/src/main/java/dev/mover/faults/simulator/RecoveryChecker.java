@@ -13,13 +13,14 @@ import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.Route;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.directory.Resources;
+import dev.mover.protocol.namespace.Admission;
 import dev.mover.protocol.namespace.Copies;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -37,7 +38,7 @@ final class RecoveryChecker implements Checker {
   }
 
   private final Supplier<SimulatedCluster> cluster;
-  private final Map<String, Long> purgeHistoryIdsByResourceId = new HashMap<>();
+  private final Set<String> purgedResourceIds = new HashSet<>();
 
   RecoveryChecker(Supplier<SimulatedCluster> cluster) {
     this.cluster = cluster;
@@ -56,8 +57,7 @@ final class RecoveryChecker implements Checker {
     List<Copy> copies = listCopies(record.getId().getResourceId());
     long epoch = record.getId().getEpoch();
     if (command.hasPurge()) {
-      purgeHistoryIdsByResourceId.put(
-          record.getId().getResourceId(), cluster.get().getDirectoryHistoryId());
+      purgedResourceIds.add(record.getId().getResourceId());
     }
     for (Copy other : copies) {
       long otherEpoch = other.route().getEpoch();
@@ -77,7 +77,7 @@ final class RecoveryChecker implements Checker {
               || other.record().getState() != CopyState.SEALED
               || !Copies.isSealedFor(other.record(), epoch)
               || !other.record().getSuccessor().equals(findRoute(copies, record))
-              || purgeHistoryIdsByResourceId.containsKey(record.getId().getResourceId())
+              || purgedResourceIds.contains(record.getId().getResourceId())
               || copies.stream().anyMatch(later -> later.route().getEpoch() > epoch),
           "the successor of a sealed copy was discarded",
           other.record());
@@ -139,20 +139,13 @@ final class RecoveryChecker implements Checker {
       return Optional.empty();
     }
     if (!Copies.isCurrent(latest.record())) {
-      // A Purge that follows the directory's last pass is the known issue
-      // request-outlives-recovery.
-      boolean precedesPass =
-          purgeHistoryIdsByResourceId.getOrDefault(resourceId, 0L)
-              < cluster.get().getDirectoryHistoryId();
       return Optional.of("a purged resource is listed")
-          .filter(
-              _ ->
-                  precedesPass
-                      && Resources.isLive(resource)
-                      && resource.getRoute().equals(latest.route()));
+          .filter(_ -> Resources.isLive(resource) && resource.getRoute().equals(latest.route()));
     }
-    if (!Resources.isLive(resource) && purgeHistoryIdsByResourceId.containsKey(resourceId)) {
-      // The namespace has lost the Purge. See the known issue request-outlives-recovery.
+    if (!Resources.isLive(resource)
+        && purgedResourceIds.contains(resourceId)
+        && Admission.isHeld(latest.record())) {
+      // The directory has recorded a Purge that the namespace has lost since.
       return Optional.empty();
     }
     if (!Resources.isLive(resource) || !resource.getRoute().equals(latest.route())) {

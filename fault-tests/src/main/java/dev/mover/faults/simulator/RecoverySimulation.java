@@ -1,6 +1,8 @@
 package dev.mover.faults.simulator;
 
+import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.NamespaceRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -62,6 +64,7 @@ final class RecoverySimulation {
         .apply(SimulatedDirectoryRecovery.createBackup(cluster.getDirectory()));
     List<NamespaceLog> survivors = new ArrayList<>(List.of(namespace.getLog().createCopy()));
     loop.repeatAction(1_000, this::hasFaults, () -> survivors.add(namespace.getLog().createCopy()));
+    loop.repeatAction(1_000, () -> true, () -> reportHistory(namespace));
     repeatLoss(
         () -> {
           int lostCount = Math.min(loop.drawInteger(3), survivors.size() - 1);
@@ -70,6 +73,22 @@ final class RecoverySimulation {
           namespace.recoverFrom(survivors.getLast());
           repeatAttempts(namespace.getLog());
         });
+  }
+
+  /** Sends the part of the leader's heartbeat that a recovery changes. */
+  private void reportHistory(SimulatedNamespace namespace) {
+    NamespaceRecord record =
+        cluster.getDirectory().findNamespace(namespace.getName()).orElseThrow();
+    long historyNumber = namespace.getLog().getState().getSealCheck().getHistoryNumber();
+    if (record.getHistoryNumber() != historyNumber) {
+      DirectoryCommand.Builder report = DirectoryCommand.newBuilder();
+      report
+          .getRegisterNamespaceBuilder()
+          .setNamespace(record.getName())
+          .addAllMembers(record.getMembersList())
+          .setHistoryNumber(historyNumber);
+      cluster.applyDirectoryCommand(report.build());
+    }
   }
 
   private void repeatAttempts(NamespaceLog log) {

@@ -50,19 +50,9 @@ final class SimulatedCluster {
 
   /** Sends a planner's step, as the coordinator's executor does. */
   void sendStep(Step step, Consumer<Reply> onReply) {
-    // A Create that is in flight across a recovery of its namespace is the known issue
-    // request-outlives-recovery. Every other step may be.
-    NamespaceLog receiver =
-        step instanceof Step.Execute(String name, NamespaceCommand command) && command.hasCreate()
-            ? getNamespace(name).getLog()
-            : null;
     network.sendRequest(
         step instanceof Step.NamespaceStep request ? request.namespace() : DIRECTORY,
-        respond -> {
-          if (receiver == null || !receiver.isLost()) {
-            serveStep(step, respond);
-          }
-        },
+        respond -> serveStep(step, respond),
         onReply,
         () -> onReply.accept(new Reply.Failure("timeout")));
   }

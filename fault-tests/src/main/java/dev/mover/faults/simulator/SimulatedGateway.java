@@ -74,7 +74,7 @@ final class SimulatedGateway {
         result -> {
           if (result.getResource().getState() == ResourceRecord.State.RESERVED
               && !cluster.getNetwork().drawFault(0.05)) {
-            createFirstCopy(result.getResource());
+            createFirstCopy(result.getResource(), result.getHistoryNumber());
           }
         });
   }
@@ -117,11 +117,15 @@ final class SimulatedGateway {
         });
   }
 
-  private void createFirstCopy(ResourceRecord resource) {
+  private void createFirstCopy(ResourceRecord resource, long historyNumber) {
     NamespaceCommand.Builder create =
         NamespaceCommand.newBuilder()
             .setCopy(Copies.createId(resource.getId(), resource.getRoute().getEpoch()));
-    create.getCreateBuilder().setSpec(resource.getSpec()).setName(resource.getName());
+    create
+        .getCreateBuilder()
+        .setSpec(resource.getSpec())
+        .setName(resource.getName())
+        .setHistoryNumber(historyNumber);
     cluster.sendStep(
         new Step.Execute(resource.getRoute().getNamespace(), create.build()),
         reply -> {

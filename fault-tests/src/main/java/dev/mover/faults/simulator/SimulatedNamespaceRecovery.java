@@ -67,7 +67,9 @@ final class SimulatedNamespaceRecovery implements NamespaceReconciler.Environmen
     try {
       return new NamespaceReconciler(log.getName(), log.getState(), this)
           .reconcileCopies(
-              SealCheck.newBuilder().setRebuildCount(log.getRebuildCount()),
+              SealCheck.newBuilder()
+                  .setRebuildCount(log.getRebuildCount())
+                  .setHistoryNumber(log.getRebuildCount()),
               !log.isAwaitingSealCheck());
     } catch (IOException _) {
       return false;

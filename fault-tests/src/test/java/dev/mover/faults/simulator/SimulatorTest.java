@@ -10,14 +10,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SimulatorTest {
   private static final long SEED_COUNT = Long.getLong("mover.simulator.seedCount", 500);
 
   /** In this seed, the Pin of a move that the directory has lost follows the reconciliation. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class, value = "lost-move-leaves-pin")
   void releasesThePinOfAMoveThatTheDirectoryHasLost() {
     assertThat(Simulation.runSeed(22_016_755).failure()).isEmpty();
   }

@@ -35,6 +35,7 @@ final class DirectoryQueries {
     DirectoryPage.Builder page =
         DirectoryPage.newBuilder()
             .setPosition(getPosition())
+            .setEpochFloor(tables.getEpochFloor())
             .addAllUnreadNamespaces(tables.listUnreadNamespaces());
     switch (query.getSelectorCase()) {
       case RESOURCE_NAME ->

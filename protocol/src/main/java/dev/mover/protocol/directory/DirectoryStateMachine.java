@@ -223,7 +223,7 @@ public final class DirectoryStateMachine {
       case BEGIN_REBUILD -> rebuilds.beginRebuild(command.getBeginRebuild());
       case RESTORE_RESOURCE -> rebuilds.restoreResource(command);
       case RECORD_RECONCILIATION ->
-          rebuilds.recordReconciliation(command.getRecordReconciliation());
+          rebuilds.recordReconciliation(command.getRecordReconciliation(), command.getTimeMillis());
       case FINISH_REBUILD -> rebuilds.finishRebuild(command);
       case INITIALIZE -> {
         if (!tables.metadata.contains(DirectoryTables.DIRECTORY_ID)) {

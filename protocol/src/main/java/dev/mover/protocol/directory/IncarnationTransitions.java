@@ -166,10 +166,14 @@ final class IncarnationTransitions {
             .setState(state)
             .setIncarnationId(report.getIncarnationId())
             .clearSuspensionId()
+            .clearHistoryNumber()
             .clearCondition();
       }
       case RECORDED -> {
         namespace.clearSuspensionId();
+        if (report.hasHistoryNumber()) {
+          namespace.setHistoryNumber(report.getHistoryNumber());
+        }
         if (report.getMembershipIndex() > namespace.getMembershipIndex()) {
           setMembers(namespace, report);
         }

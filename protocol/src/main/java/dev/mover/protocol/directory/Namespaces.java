@@ -34,6 +34,11 @@ public final class Namespaces {
         || namespace.getCondition() == Condition.REMOVING;
   }
 
+  /** Returns whether only {@code backup} records that the incarnation of {@code own} is fenced. */
+  public static boolean hasLostFence(NamespaceRecord own, NamespaceRecord backup) {
+    return !isFenced(own) && backup.getFencedIncarnationIdsList().contains(own.getIncarnationId());
+  }
+
   /** Returns false for a namespace that an operator has removed or given up. */
   public static boolean isInUse(NamespaceRecord namespace) {
     return namespace.getState() != NamespaceRecord.State.REMOVED && !isFenced(namespace);

@@ -11,6 +11,8 @@ import dev.mover.protocol.DirectoryConfiguration;
 import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceRecord;
+import dev.mover.protocol.NamespaceRecord.Condition;
+import dev.mover.protocol.NamespaceRecord.State;
 import dev.mover.protocol.Reconciliation;
 import dev.mover.protocol.ResourceRecord;
 import java.util.List;
@@ -87,28 +89,36 @@ final class RebuildTransitions {
     incarnations.recordPredecessors(begin.getPreviousDirectoryIdsList());
     raiseEpochFloor(begin.getEpochFloor());
     for (NamespaceRecord namespace : begin.getNamespacesList()) {
-      NamespaceRecord counts =
-          tables.namespaces.find(namespace.getName()).orElse(NamespaceRecord.getDefaultInstance());
-      tables.namespaces.put(namespace.getName(), copyCounts(counts, namespace));
+      String name = namespace.getName();
+      tables.namespaces.put(name, copyCounts(getNamespace(name), namespace));
     }
   }
 
-  void recordReconciliation(Reconciliation pass) {
+  /** Also restores the registrations and the removals that only the backups have. */
+  void recordReconciliation(Reconciliation pass, long timeMillis) {
     tables.putReconciliation(pass.toBuilder().clearEpochFloor().clearNamespaces().build());
     raiseEpochFloor(pass.getEpochFloor());
-    for (NamespaceRecord namespace : pass.getNamespacesList()) {
-      if (tables
-          .namespaces
-          .find(namespace.getName())
-          .filter(
-              known ->
-                  known.getState() != NamespaceRecord.State.REMOVED
-                      || known.getIncarnationId().equals(namespace.getIncarnationId()))
-          .isEmpty()) {
-        tables.namespaces.put(
-            namespace.getName(), copyCounts(NamespaceRecord.getDefaultInstance(), namespace));
+    for (NamespaceRecord backup : pass.getNamespacesList()) {
+      String name = backup.getName();
+      NamespaceRecord own = getNamespace(name);
+      if (Namespaces.hasLostFence(own, backup)) {
+        drainProgress.failDrain(name, "the namespace was removed or declared lost", timeMillis);
+        own = copyCounts(own, backup);
+      } else if (own.getName().isEmpty()
+          || (own.getState() == State.REMOVED
+              && !own.getIncarnationId().equals(backup.getIncarnationId()))) {
+        own = copyCounts(own, backup);
       }
+      if (!Namespaces.isInUse(own) && own.getCopyCount() > 0) {
+        // Only declare-lost settles the copies that are listed in a fenced incarnation.
+        own = own.toBuilder().setState(State.CLOSED).setCondition(Condition.DECLARED_LOST).build();
+      }
+      tables.namespaces.put(name, own);
     }
+  }
+
+  private NamespaceRecord getNamespace(String name) {
+    return tables.namespaces.find(name).orElse(NamespaceRecord.getDefaultInstance());
   }
 
   /** A rebuild keeps the records of an earlier run: they are only a more stale view. */

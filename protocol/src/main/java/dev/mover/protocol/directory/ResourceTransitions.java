@@ -140,6 +140,12 @@ final class ResourceTransitions {
         copy.getRoute().getEpoch(),
         copy.getRole(),
         deleted.getPurged());
+    String namespace = copy.getRoute().getNamespace();
+    require(
+        !deleted.hasHistoryNumber()
+            || deleted.getHistoryNumber() >= tables.namespaces.get(namespace).getHistoryNumber(),
+        "namespace %s was recovered after it reported the purge",
+        namespace);
     if (copy.getRole() == Role.STAGING) {
       // Only an ACTIVE copy can be purged, so the destination was activated.
       moves.switchRoute(tables.moves.get(copy.getMoveId()));

@@ -15,10 +15,19 @@ final class ResultBuilder {
 
   DirectoryResult build(DirectoryCommand command) {
     switch (command.getOperationCase()) {
-      case RESERVE_NAME -> addResource(command.getReserveName().getResourceId());
+      case RESERVE_NAME -> {
+        addResource(command.getReserveName().getResourceId());
+        tables
+            .namespaces
+            .find(result.getResource().getRoute().getNamespace())
+            .ifPresent(namespace -> result.setHistoryNumber(namespace.getHistoryNumber()));
+      }
       case COMMIT_CREATE -> addResource(command.getCommitCreate().getResourceId());
       case ABORT_CREATE -> addResource(command.getAbortCreate().getResourceId());
-      case SET_CLOSED -> addResource(command.getSetClosed().getResourceId());
+      case SET_CLOSED -> {
+        addResource(command.getSetClosed().getResourceId());
+        result.setEpochFloor(tables.getEpochFloor());
+      }
       case BEGIN_RENAME -> addResource(command.getBeginRename().getResourceId());
       case COMMIT_RENAME -> addResource(command.getCommitRename().getResourceId());
       case RECORD_DELETED -> addResource(command.getRecordDeleted().getCopy().getResourceId());

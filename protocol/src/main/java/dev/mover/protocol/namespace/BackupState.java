@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.DirectoryBackup;
 import dev.mover.protocol.DirectoryBackup.Configuration;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.ReadBackupResponse;
 import java.nio.ByteBuffer;
@@ -129,11 +130,16 @@ public final class BackupState {
   }
 
   /**
-   * Returns a rejection if {@code command} would begin to use an epoch of an erased directory. Once
-   * every namespace has the floor, no copy or pin can appear that a rebuild has not seen.
+   * Returns a rejection if {@code command} rests on entries that the directory has lost. Once every
+   * namespace has the floor, no copy, pin or purge can appear that a rebuild has not seen.
    */
   Optional<String> findEpochViolation(NamespaceCommand command) {
     long floor = configuration.getEpochFloor();
+    if (command.getFeatureLevel() >= FeatureLevel.RELEASE_0_4
+        && command.getPurge().hasEpochFloor()
+        && command.getPurge().getEpochFloor() < floor) {
+      return Optional.of("Purge is from before the directory's rebuild or recovery");
+    }
     if (floor == 0 || !(command.hasCreate() || command.hasStage() || command.hasPin())) {
       return Optional.empty();
     }

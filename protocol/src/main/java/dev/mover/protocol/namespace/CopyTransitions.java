@@ -55,7 +55,7 @@ final class CopyTransitions {
 
   CommandResult applyCommand(NamespaceCommand command) {
     return switch (command.getOperationCase()) {
-      case CREATE -> applyCreate(dropUnsupportedFields(command).getCreate());
+      case CREATE -> applyCreate(dropUnsupportedFields(command));
       case WRITE -> applyWrite(command.getWrite());
       case PIN -> applyPin(command.getPin().getMoveEpoch());
       case STAGE -> applyStage(dropUnsupportedFields(command).getStage());
@@ -117,10 +117,17 @@ final class CopyTransitions {
         setName(copy.toBuilder(), name));
   }
 
-  private CommandResult applyCreate(NamespaceCommand.Create create) {
+  private CommandResult applyCreate(NamespaceCommand command) {
+    NamespaceCommand.Create create = command.getCreate();
+    boolean isOutdated =
+        command.getFeatureLevel() >= FeatureLevel.RELEASE_0_4
+            && create.hasHistoryNumber()
+            && create.getHistoryNumber() < copy.getHistoryNumber();
     return applyIf(
-        hasState(ABSENT),
-        "Create needs a copy with no record",
+        hasState(ABSENT) && !isOutdated,
+        isOutdated
+            ? "Create is from before the namespace's recovery"
+            : "Create needs a copy with no record",
         setName(enterState(ACTIVE).setSpec(create.getSpec()), create.getName()));
   }
 
@@ -449,7 +456,7 @@ final class CopyTransitions {
   }
 
   private CopyRecord.Builder enterState(CopyState state) {
-    return copy.toBuilder().setState(state);
+    return copy.toBuilder().setState(state).clearHistoryNumber();
   }
 
   private CopyRecord.Builder advanceTo(ChangeRange range) {

@@ -94,6 +94,7 @@ public final class NamespaceStateMachine {
   public BackupStatus describeBackup(int featureLevel) {
     return BackupStatus.newBuilder()
         .setFeatureLevel(featureLevel)
+        .setHistoryNumber(sealCheck.getHistoryNumber())
         .setUnnamedCopyCount(unnamedCopyCount.get())
         .setConfigurationFingerprint(BackupState.computeFingerprint(backup.getConfiguration()))
         .setRevocationFingerprint(backup.getRevocationFingerprint())
@@ -103,9 +104,12 @@ public final class NamespaceStateMachine {
   /** Returns the copy's record, whose state is ABSENT if the namespace has none. */
   public CopyRecord getRecord(CopyId id) {
     CopyRecord record = records.get(id);
-    return record != null
-        ? record
-        : tombstoneLookup.apply(id).orElseGet(() -> CopyRecord.newBuilder().setId(id).build());
+    if (record == null) {
+      record = tombstoneLookup.apply(id).orElseGet(() -> CopyRecord.newBuilder().setId(id).build());
+    }
+    return record.getState() == CopyState.ABSENT || record.getPurged()
+        ? record.toBuilder().setHistoryNumber(sealCheck.getHistoryNumber()).build()
+        : record;
   }
 
   /** Names the store of the DELETED records that this object does not hold. */

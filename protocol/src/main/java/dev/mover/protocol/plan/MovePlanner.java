@@ -289,6 +289,7 @@ final class MovePlanner {
                 DirectoryCommand.RecordDeleted.newBuilder()
                     .setCopy(source.id())
                     .setPurged(true)
+                    .setHistoryNumber(view.source().getHistoryNumber())
                     .setReplicasRemain(true)));
   }
 

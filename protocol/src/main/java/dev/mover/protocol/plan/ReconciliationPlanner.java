@@ -84,7 +84,8 @@ public final class ReconciliationPlanner {
   public void acceptRecord(String namespace, CopyRecord record) {
     Route route = createRoute(namespace, record);
     records.put(route, record);
-    if (pass.unreadNamespaces().contains(namespace)) {
+    if (pass.unreadNamespaces().contains(namespace)
+        && listRecordedActivations().noneMatch(route::equals)) {
       // The successor of a SEALED copy may still need its Activate, so that move stays open.
       listRoutes().stream()
           .filter(source -> getRecord(source).getState() == CopyState.SEALED)
@@ -397,11 +398,17 @@ public final class ReconciliationPlanner {
             listLinks()
                 .filter(route -> getRecord(route).getState() == CopyState.ABSENT)
                 .filter(route -> !route.equals(listed.getRoute())),
-            records.values().stream()
-                .filter(CopyRecord::hasPredecessor)
-                .map(CopyRecord::getPredecessor),
-            Resources.listActivatedRoutes(listed).stream())
+            listRecordedActivations())
         .flatMap(Function.identity());
+  }
+
+  /** Returns the copies whose activation the directory or a later copy records. */
+  private Stream<Route> listRecordedActivations() {
+    return Stream.concat(
+        records.values().stream()
+            .filter(CopyRecord::hasPredecessor)
+            .map(CopyRecord::getPredecessor),
+        Resources.listActivatedRoutes(listed).stream());
   }
 
   private boolean wasActivated(Route route) {

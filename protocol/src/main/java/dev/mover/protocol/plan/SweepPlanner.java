@@ -345,14 +345,15 @@ record SweepPlanner(
           "deleted, but not yet unlinked on "
               + describeReports(reports, ReplicaReport.Condition.MISSING));
     }
-    return Plan.updateDirectory(
-        DirectoryCommand.newBuilder()
-            .setRecordDeleted(
-                RecordDeleted.newBuilder()
-                    .setCopy(copy.getId())
-                    .setPurged(copy.getPurged())
-                    .setReplicasRemain(replicasRemain)
-                    .setDetail(detail)));
+    RecordDeleted.Builder deleted =
+        RecordDeleted.newBuilder()
+            .setCopy(copy.getId())
+            .setReplicasRemain(replicasRemain)
+            .setDetail(detail);
+    if (copy.getPurged()) {
+      deleted.setPurged(true).setHistoryNumber(copy.getHistoryNumber());
+    }
+    return Plan.updateDirectory(DirectoryCommand.newBuilder().setRecordDeleted(deleted));
   }
 
   private static Plan keepUnexplained(String role, CopyRecord copy) {

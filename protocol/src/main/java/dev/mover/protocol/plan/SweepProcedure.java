@@ -9,7 +9,6 @@ import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.NamespaceCommand;
-import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.Route;
 import dev.mover.protocol.SweptCopy;
@@ -71,7 +70,7 @@ public final class SweepProcedure {
   private long revisitAtMillis = Long.MAX_VALUE;
   private ResourceRecord resource;
   private @Nullable Step previousStep;
-  private boolean isPurgeAnnounced;
+  private @Nullable DirectoryResult purgeAnnouncement;
   private String previousFailure = "";
   private @Nullable CopyState initialState;
 
@@ -124,7 +123,7 @@ public final class SweepProcedure {
           revisitAtMillis = Math.min(revisitAtMillis, findEligibilityMillis(route, nowMillis));
         }
         case Plan.Run(List<Step> steps) -> {
-          Step step = findPurgeAnnouncement(steps.getFirst()).orElse(steps.getFirst());
+          Step step = preparePurge(steps.getFirst());
           if (step.equals(previousStep)) {
             keepCopy(route, previousFailure, nowMillis);
           } else if (dryRun && !isAllowedInDryRun(route, step)) {
@@ -141,13 +140,22 @@ public final class SweepProcedure {
     return Optional.empty();
   }
 
-  /** Returns the step that must precede {@code step}, so that the feed cannot miss a deletion. */
-  private Optional<Step> findPurgeAnnouncement(Step step) {
+  /**
+   * Returns {@code step}, unless it is a Purge. That follows an announcement, so that the feed
+   * cannot miss the deletion, and names the history of the directory that has the announcement.
+   */
+  private Step preparePurge(Step step) {
     if (dryRun
-        || isPurgeAnnounced
-        || resource.getSpec().getKind() != ResourceKind.REPOSITORY
-        || !(step instanceof Step.Execute(_, NamespaceCommand command) && command.hasPurge())) {
-      return Optional.empty();
+        || !(step instanceof Step.Execute(String namespace, NamespaceCommand command)
+            && command.hasPurge())) {
+      return step;
+    }
+    if (purgeAnnouncement != null) {
+      NamespaceCommand.Builder purge = command.toBuilder();
+      if (purgeAnnouncement.hasEpochFloor()) {
+        purge.getPurgeBuilder().setEpochFloor(purgeAnnouncement.getEpochFloor());
+      }
+      return new Step.Execute(namespace, purge.build());
     }
     DirectoryCommand.Builder announcement = DirectoryCommand.newBuilder();
     announcement
@@ -156,7 +164,7 @@ public final class SweepProcedure {
         .setClosed(true)
         .setVersion(command.getPurge().getVersion())
         .setPrecedesPurge(true);
-    return Optional.of(new Step.UpdateDirectory(announcement.build()));
+    return new Step.UpdateDirectory(announcement.build());
   }
 
   public void acceptReply(Step step, Reply reply) {
@@ -236,8 +244,9 @@ public final class SweepProcedure {
   }
 
   private void acceptDirectoryResult(DirectoryCommand command, DirectoryResult result) {
-    isPurgeAnnounced |=
-        command.getSetClosed().getPrecedesPurge() && result.getRejection().isEmpty();
+    if (command.getSetClosed().getPrecedesPurge() && result.getRejection().isEmpty()) {
+      purgeAnnouncement = result;
+    }
     previousFailure = result.getRejection();
     if (result.hasResource()) {
       resource = result.getResource();

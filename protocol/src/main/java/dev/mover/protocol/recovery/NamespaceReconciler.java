@@ -2,6 +2,7 @@ package dev.mover.protocol.recovery;
 
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyLocation;
+import dev.mover.protocol.CopyLocation.Role;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.DirectoryBackup.Configuration;
@@ -47,6 +48,7 @@ import java.util.stream.Gatherers;
  * no move for the copy's pin       Abort
  * no longer a STAGING copy         Discard
  * no longer a current copy         HoldClients
+ * a closed copy                    HoldClients until the directory has the history number
  * nothing: it does not answer      HoldClients if any other namespace has a later copy
  * </pre>
  *
@@ -77,6 +79,7 @@ public final class NamespaceReconciler {
   private final NamespaceStateMachine state;
   private final Map<String, NamespaceRecord> namespacesByName = new HashMap<>();
   private final Set<String> unreachableNames = new HashSet<>();
+  private boolean isHistoryRegistered;
 
   /** {@code state} has every entry that was committed before this call. */
   public NamespaceReconciler(String name, NamespaceStateMachine state, Environment environment) {
@@ -87,7 +90,8 @@ public final class NamespaceReconciler {
 
   /** Returns whether {@code command} could act on lost entries if it preceded the SealCheck. */
   public static boolean needsSealCheck(NamespaceCommand command) {
-    return command.hasSeal()
+    return command.hasCreate()
+        || command.hasSeal()
         || command.hasActivate()
         || command.hasPurge()
         || (command.hasAbort() && !command.getAbort().getLacksDestination());
@@ -100,18 +104,20 @@ public final class NamespaceReconciler {
    * @param isServing the log has a SealCheck of that history
    */
   public boolean reconcileCopies(SealCheck.Builder check, boolean isServing) throws IOException {
-    if (!isServing) {
+    if (isServing) {
+      check.setHistoryNumber(state.getSealCheck().getHistoryNumber());
+    } else {
       // No client has been served, so each marked close precedes the recovery.
       environment.proposeConcurrently(
           listCopies(Copies::needsRecoveryMark).stream()
               .map(NamespaceReconciler::createRecoveryMark)
               .toList());
     }
+    DirectoryPage page;
     try {
-      environment
-          .queryDirectory(createQuery().setTable(DirectoryQuery.Table.NAMESPACES).build())
-          .getNamespacesList()
-          .forEach(namespace -> namespacesByName.put(namespace.getName(), namespace));
+      page =
+          environment.queryDirectory(
+              createQuery().setTable(DirectoryQuery.Table.NAMESPACES).build());
     } catch (IOException e) {
       if (!isServing) {
         compareWithNamespaces();
@@ -119,13 +125,37 @@ public final class NamespaceReconciler {
       }
       throw e;
     }
+    page.getNamespacesList().forEach(record -> namespacesByName.put(record.getName(), record));
+    long registeredNumber =
+        namespacesByName
+            .getOrDefault(name, NamespaceRecord.getDefaultInstance())
+            .getHistoryNumber();
+    isHistoryRegistered = registeredNumber == check.getHistoryNumber();
     if (!isServing || !state.getSealCheck().getHasReadDirectory()) {
+      restoreEpochFloor(page);
       // An unreachable destination must not delay the other copies.
       compareCopies(listCopies(Copies::precedesRetirement), /* callsDestinations= */ false);
       proposeCheck(check.setHasReadDirectory(true));
     }
     compareCopies(listCopies(Admission::isHeld), /* callsDestinations= */ true);
     return listCopies(Admission::isHeld).isEmpty();
+  }
+
+  /** The directory may have lost a move or a create, whose commands only its floor rejects. */
+  private void restoreEpochFloor(DirectoryPage page) throws IOException {
+    Configuration stored = state.getBackup().getConfiguration();
+    if (page.getEpochFloor() > stored.getEpochFloor()) {
+      NamespaceCommand.Builder command = NamespaceCommand.newBuilder();
+      // The content is outdated, so it must rank below every configuration with this floor.
+      command
+          .getStoreBackupBuilder()
+          .setConfiguration(
+              stored.toBuilder()
+                  .setDirectoryId(page.getPosition().getDirectoryId())
+                  .setEpochFloor(page.getEpochFloor())
+                  .setLogIndex(-1));
+      environment.proposeCommand(command.build());
+    }
   }
 
   private void compareCopies(List<CopyRecord> copies, boolean callsDestinations)
@@ -161,11 +191,9 @@ public final class NamespaceReconciler {
         Resources.findOpenDestination(resource)
             .filter(_ -> resource.getRoute().getEpoch() == epoch)
             .filter(route -> route.getEpoch() > copy.getAbortedEpoch());
-    Optional<CopyLocation.Role> role =
-        Resources.findCopy(resource, epoch).map(CopyLocation::getRole);
     if (copy.getState() == CopyState.STAGING
         && epoch <= resource.getLastEpoch()
-        && role.orElse(CopyLocation.Role.ABORTED) == CopyLocation.Role.ABORTED) {
+        && findRole(copy, resource).orElse(Role.ABORTED) == Role.ABORTED) {
       environment.proposeCommand(Copies.createDiscard(copy.getId()));
     } else if (successor.isPresent()) {
       supersedeCopy(copy, resource, successor.get());
@@ -178,11 +206,8 @@ public final class NamespaceReconciler {
       } else if (held.getUnconfirmedMoveEpoch() == destination.get().getEpoch()) {
         endMove(held, resource, destination.get());
       }
-    } else if (role.orElse(CopyLocation.Role.PURGED) == CopyLocation.Role.PURGED) {
-      // A gateway that is cut off could still write to it.
-      holdCopy(copy);
     } else if (!copy.hasSuccessor()) {
-      releaseCopy(copy, copy.getPinEpoch());
+      releaseCopy(copy, resource, copy.getPinEpoch());
     }
   }
 
@@ -211,7 +236,7 @@ public final class NamespaceReconciler {
       environment.logWarning(
           "The move of %s is aborted, because its source may have lost entries"
               .formatted(resource.getName()));
-      releaseCopy(held, route.getEpoch());
+      releaseCopy(held, resource, route.getEpoch());
     }
   }
 
@@ -237,15 +262,26 @@ public final class NamespaceReconciler {
     }
   }
 
-  /** Aborts every move up to {@code moveEpoch}, and then ends the hold. */
-  private void releaseCopy(CopyRecord copy, long moveEpoch) throws IOException {
+  /** Aborts every move up to {@code moveEpoch}, and then ends the hold if the copy stays listed. */
+  private void releaseCopy(CopyRecord copy, ResourceRecord resource, long moveEpoch)
+      throws IOException {
     CopyRecord record = copy;
     for (long epoch : new long[] {copy.getPinEpoch(), moveEpoch}) {
       if (epoch != 0 && (record.getPinEpoch() == epoch || record.getAbortedEpoch() < epoch)) {
         record = environment.proposeCommand(Copies.createAbortWithoutDestination(copy, epoch));
       }
     }
-    setHold(record, 0);
+    if (findRole(copy, resource).orElse(Role.PURGED) == Role.PURGED
+        || (resource.getClosed() && !isHistoryRegistered)) {
+      // A gateway that is cut off could write to it, or the report of a lost Purge could unlist it.
+      holdCopy(record);
+    } else {
+      setHold(record, 0);
+    }
+  }
+
+  private static Optional<Role> findRole(CopyRecord copy, ResourceRecord resource) {
+    return Resources.findCopy(resource, copy.getId().getEpoch()).map(CopyLocation::getRole);
   }
 
   /**

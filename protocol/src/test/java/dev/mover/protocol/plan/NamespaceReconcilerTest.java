@@ -11,6 +11,7 @@ import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NamespaceRecord;
+import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.SealCheck;
 import dev.mover.protocol.directory.Resources;
@@ -23,7 +24,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** ns-1 loses entries. The simulator covers the orders in which several groups do. */
 final class NamespaceReconcilerTest {
@@ -60,6 +60,18 @@ final class NamespaceReconcilerTest {
   }
 
   @Test
+  void restoresTheEpochFloorThatFencesThePinOfALostMove() throws IOException {
+    cluster.updateDirectory(command -> command.getRecordReconciliationBuilder().setEpochFloor(9));
+    reconcileCopies();
+
+    NamespaceCommand.Builder pin = NamespaceCommand.newBuilder().setCopy(getCopy().getId());
+    pin.getPinBuilder().setMoveEpoch(2);
+    cluster.executeStep(new Step.Execute("ns-1", pin.build()));
+
+    assertThat(getCopy().getPinEpoch()).isZero();
+  }
+
+  @Test
   void servesNoClientFromACopyWhosePurgeWasLost() throws IOException {
     cluster.writeFirstCopy(true);
     cluster.runSweep(createSweep());
@@ -82,21 +94,19 @@ final class NamespaceReconcilerTest {
   }
 
   @Test
-  @ExpectedToFail(value = "request-outlives-recovery", withExceptions = AssertionError.class)
   void delayedCreateDoesNotReviveAMovedResource() throws IOException {
     moveResource();
     cluster.eraseNamespace("ns-1");
     reconcileCopies();
 
     NamespaceCommand.Builder create = NamespaceCommand.newBuilder().setCopy(getCopy().getId());
-    create.getCreateBuilder().setSpec(cluster.getResource().getSpec());
+    create.getCreateBuilder().setSpec(cluster.getResource().getSpec()).setHistoryNumber(0);
     cluster.executeStep(new Step.Execute("ns-1", create.build()));
 
     assertThat(Admission.checkRead(getCopy(), 0)).isNotEqualTo(AccessResponse.Status.OK);
   }
 
   @Test
-  @ExpectedToFail(value = "request-outlives-recovery", withExceptions = AssertionError.class)
   void delayedReportOfALostPurgeLeavesAServedCopyListed() throws IOException {
     cluster.writeFirstCopy(true);
     SweepProcedure sweep = createSweep();
@@ -111,6 +121,58 @@ final class NamespaceReconcilerTest {
 
     assertThat(Resources.isLive(cluster.getResource()))
         .isEqualTo(Copies.isCurrent(getCopy()) && !Admission.isHeld(getCopy()));
+  }
+
+  @Test
+  void copyWhosePurgeWasLostServesOnceTheDirectoryRejectsTheDelayedReport() throws IOException {
+    cluster.writeFirstCopy(true);
+    SweepProcedure sweep = createSweep();
+    assertThat(cluster.runSweep(sweep, 5)).endsWith("PURGE", "INSPECT");
+    rollBack.run();
+    assertThat(reconcileCopies()).isFalse();
+
+    registerHistory();
+    assertThat(reconcileCopies()).isTrue();
+    assertThat(cluster.runSweep(sweep)).containsExactly("RECORD_DELETED");
+
+    assertThat(Resources.isLive(cluster.getResource())).isTrue();
+    assertThat(Admission.checkRead(getCopy(), 0)).isEqualTo(AccessResponse.Status.OK);
+  }
+
+  @Test
+  void purgeThatSurvivesARecoveryIsRecorded() throws IOException {
+    cluster.writeFirstCopy(true);
+    assertThat(cluster.runSweep(createSweep(), 4)).endsWith("PURGE");
+    reconcileCopies();
+    registerHistory();
+
+    cluster.runSweep(createSweep());
+
+    assertThat(cluster.getResource().getState()).isEqualTo(ResourceRecord.State.RELEASED);
+  }
+
+  @Test
+  void delayedPurgeKeepsACopyWhoseClosedHintWasLost() {
+    cluster.writeFirstCopy(true);
+    SweepProcedure sweep = createSweep();
+    assertThat(cluster.runSweep(sweep, 3)).containsExactly("READ", "SET_CLOSED", "SET_CLOSED");
+    NamespaceCommand.Builder floor = NamespaceCommand.newBuilder();
+    floor.getStoreBackupBuilder().getConfigurationBuilder().setDirectoryId("a").setEpochFloor(9);
+    cluster.getNamespace("ns-1").apply(floor.build());
+
+    assertThat(cluster.runSweep(sweep)).startsWith("PURGE");
+
+    assertThat(getCopy().getState()).isEqualTo(CopyState.ACTIVE);
+  }
+
+  private void registerHistory() {
+    cluster.updateDirectory(
+        command ->
+            command
+                .getRegisterNamespaceBuilder()
+                .setNamespace("ns-1")
+                .addMembers(NodeAddress.getDefaultInstance())
+                .setHistoryNumber(1));
   }
 
   private MoveRecord moveResource() {
@@ -131,7 +193,7 @@ final class NamespaceReconcilerTest {
   private boolean reconcileCopies() throws IOException {
     boolean isServing = cluster.getNamespace("ns-1").getSealCheck().getRebuildCount() > 0;
     return new NamespaceReconciler("ns-1", cluster.getNamespace("ns-1"), new Environment())
-        .reconcileCopies(SealCheck.newBuilder().setRebuildCount(1), isServing);
+        .reconcileCopies(SealCheck.newBuilder().setRebuildCount(1).setHistoryNumber(1), isServing);
   }
 
   private final class Environment implements NamespaceReconciler.Environment {

@@ -61,6 +61,7 @@ final class ScriptedCluster {
 
   /** Reserves the resource in ns-1. */
   ScriptedCluster() {
+    updateDirectory(command -> command.getInitializeBuilder().setDirectoryId("a"));
     for (String name : List.of("ns-1", "ns-2", "ns-3")) {
       namespaces.put(name, new NamespaceStateMachine());
       updateDirectory(

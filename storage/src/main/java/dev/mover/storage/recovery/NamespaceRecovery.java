@@ -3,6 +3,7 @@ package dev.mover.storage.recovery;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.SealCheck;
@@ -66,6 +67,9 @@ public final class NamespaceRecovery implements NamespaceReconciler.Environment 
           SealCheck.newBuilder()
               .setTerm(Math.toIntExact(term))
               .setRebuildCount(history.rebuildCount());
+      if (getFeatureLevel() >= FeatureLevel.RELEASE_0_4) {
+        check.setHistoryNumber((long) history.rebuildCount() << Integer.SIZE | history.number());
+      }
       if (new NamespaceReconciler(namespace, state.getRecords(), this)
           .reconcileCopies(check, !state.isAwaitingSealCheck())) {
         reconciledHistoryId = history.getId();

@@ -6,6 +6,7 @@ import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
+import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryCommand.ReserveName;
 import dev.mover.protocol.DirectoryResult;
@@ -40,6 +41,11 @@ public final class ResourceCreator {
     private ResourceRecord resource = ResourceRecord.getDefaultInstance();
     private @Nullable HttpError failure;
 
+    /** The namespace's history number, as it was known before {@link #resource} was read. */
+    private long historyNumber;
+
+    private boolean needsCopy = true;
+
     private Creation(ReserveName reservation) {
       this.reservation = reservation;
     }
@@ -55,8 +61,13 @@ public final class ResourceCreator {
       return resource;
     }
 
+    private boolean isPending() {
+      return needsCopy && failure == null;
+    }
+
     private void recordResult(DirectoryResult result) {
       resource = result.getResource();
+      historyNumber = Math.max(historyNumber, result.getHistoryNumber());
       try {
         DirectoryCalls.checkAccepted(result);
       } catch (HttpError e) {
@@ -88,18 +99,23 @@ public final class ResourceCreator {
   public List<Creation> createResources(ApiRequest request, List<ReserveName> reservations)
       throws IOException {
     List<Creation> creations = reservations.stream().map(Creation::new).toList();
-    executeStep(
-        creations, creation -> request.createCommand().setReserveName(creation.reservation));
-    Failpoints.reach("gateway.after-reserve");
     Map<String, HttpError> failuresByNamespace = new ConcurrentHashMap<>();
-    ParallelTasks.runAllCalls(
-        creations,
-        CONCURRENCY,
-        creation -> {
-          if (creation.failure == null) {
-            creation.failure = createCopy(creation.resource, failuresByNamespace);
-          }
-        });
+    // Repeats only for a namespace with a recovery that the directory did not know of.
+    for (List<Creation> pending = creations;
+        !pending.isEmpty();
+        pending = pending.stream().filter(Creation::isPending).toList()) {
+      executeStep(
+          pending, creation -> request.createCommand().setReserveName(creation.reservation));
+      Failpoints.reach("gateway.after-reserve");
+      ParallelTasks.runAllCalls(
+          pending,
+          CONCURRENCY,
+          creation -> {
+            if (creation.failure == null) {
+              creation.failure = createCopy(creation, failuresByNamespace);
+            }
+          });
+    }
     Failpoints.reach("gateway.after-create");
     executeStep(
         creations,
@@ -130,11 +146,14 @@ public final class ResourceCreator {
 
   /** Returns the failure, if any. A batch waits for an unavailable namespace only once. */
   private @Nullable HttpError createCopy(
-      ResourceRecord resource, Map<String, HttpError> failuresByNamespace) {
+      Creation creation, Map<String, HttpError> failuresByNamespace) {
+    ResourceRecord resource = creation.resource;
     String namespace = resource.getRoute().getNamespace();
     if (failuresByNamespace.containsKey(namespace)) {
       return failuresByNamespace.get(namespace);
     }
+    // No history accepts -1: the copy of a committed create must exist already.
+    boolean isReserved = resource.getState() == ResourceRecord.State.RESERVED;
     NamespaceCommand command =
         NamespaceCommand.newBuilder()
             .setCopy(
@@ -144,14 +163,18 @@ public final class ResourceCreator {
             .setCreate(
                 NamespaceCommand.Create.newBuilder()
                     .setSpec(resource.getSpec())
-                    .setName(resource.getName()))
+                    .setName(resource.getName())
+                    .setHistoryNumber(isReserved ? creation.historyNumber : -1))
             .build();
     try {
       CommandResult result =
           namespaces
               .getClient(namespace)
               .call(StorageMethods.EXECUTE, command, deadline.computeCallTimeout(CREATE_TIMEOUT));
-      return Copies.isCurrent(result.getRecord()) || result.getRecord().hasSuccessor()
+      CopyRecord copy = result.getRecord();
+      creation.needsCopy = isReserved && copy.getHistoryNumber() > creation.historyNumber;
+      creation.historyNumber = copy.getHistoryNumber();
+      return creation.needsCopy || Copies.isCurrent(copy) || copy.hasSuccessor()
           ? null
           : HttpError.unavailable("the reservation of the name expired, please retry");
     } catch (RpcException e) {

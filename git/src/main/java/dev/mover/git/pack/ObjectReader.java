@@ -93,6 +93,10 @@ public final class ObjectReader implements AutoCloseable {
     dataCursor.setProgressListener(listener);
   }
 
+  public ProgressListener getProgressListener() {
+    return progressListener;
+  }
+
   /**
    * Runs {@code operation}, which may reserve from {@link #getMemory}. If that memory cannot grow,
    * releases all of it, waits for a larger amount and runs {@code operation} again.

@@ -145,7 +145,10 @@ public final class PackReceiver implements TemporaryStorage, Closeable {
       long callerBytes)
       throws IOException {
     ByteSource data = received.getContent();
-    try (LargeDeltaExpander expander = new LargeDeltaExpander(data, repository, this)) {
+    try (var _ =
+            ValidationQueue.PROCESS.acquirePermit(
+                data.getSizeBytes(), repository.getProgressListener());
+        LargeDeltaExpander expander = new LargeDeltaExpander(data, repository, this)) {
       objects =
           repository.runRestartable(
               () -> indexObjects(data, objectCount, expander, rules, callerBytes));

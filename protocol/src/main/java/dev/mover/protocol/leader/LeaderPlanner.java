@@ -26,6 +26,9 @@ public final class LeaderPlanner {
   /** The most handovers in one round. */
   public static final int MAX_HANDOVER_COUNT = 4;
 
+  /** A handover between hosts with a smaller difference would only exchange their loads. */
+  static final int MIN_LOAD_DIFFERENCE = 2;
+
   /** A draining host loses even its only leader to a host that has one. */
   static final int DRAIN_LOAD = 2;
 
@@ -44,7 +47,12 @@ public final class LeaderPlanner {
   /** The groups that have no handover in this round yet. */
   private final Map<String, List<Group>> groupsByLeaderHost = new TreeMap<>();
 
-  private LeaderPlanner(List<Group> groups, Set<String> drainingHosts) {
+  private final Set<String> drainingHosts;
+  private final int minLoadDifference;
+
+  private LeaderPlanner(List<Group> groups, Set<String> drainingHosts, int minLoadDifference) {
+    this.drainingHosts = drainingHosts;
+    this.minLoadDifference = minLoadDifference;
     drainingHosts.forEach(host -> loadsByHost.put(host, DRAIN_LOAD));
     for (Group group : groups) {
       loadsByHost.merge(group.leader().host(), 1, Integer::sum);
@@ -55,9 +63,13 @@ public final class LeaderPlanner {
   /**
    * Returns the chains of one round. The caller performs their handovers in order, and ends the
    * round at the first failure.
+   *
+   * @param minLoadDifference at least {@link #MIN_LOAD_DIFFERENCE}; it does not apply to a chain
+   *     that takes a leader from one of {@code drainingHosts}
    */
-  public static List<List<Handover>> planRound(List<Group> groups, Set<String> drainingHosts) {
-    LeaderPlanner planner = new LeaderPlanner(groups, drainingHosts);
+  public static List<List<Handover>> planRound(
+      List<Group> groups, Set<String> drainingHosts, int minLoadDifference) {
+    LeaderPlanner planner = new LeaderPlanner(groups, drainingHosts, minLoadDifference);
     List<List<Handover>> chains = new ArrayList<>();
     for (int remainingCount = MAX_HANDOVER_COUNT; remainingCount > 0; ) {
       int maxLength = remainingCount;
@@ -93,7 +105,9 @@ public final class LeaderPlanner {
 
   /** Searches breadth-first. The handover that leaves {@code sourceHost} is the chain's last. */
   private List<Handover> searchChain(String sourceHost, int maxLength) {
-    int sourceLoad = getLoad(sourceHost);
+    int maxTargetLoad =
+        getLoad(sourceHost)
+            - (drainingHosts.contains(sourceHost) ? MIN_LOAD_DIFFERENCE : minLoadDifference);
     Set<String> visitedHosts = new HashSet<>(Set.of(sourceHost));
     Deque<List<Handover>> chains = new ArrayDeque<>(List.of(List.of()));
     while (!chains.isEmpty() && chains.element().size() < maxLength) {
@@ -102,7 +116,7 @@ public final class LeaderPlanner {
       for (Handover handover : listHandovers(host)) {
         if (visitedHosts.add(handover.target().host())) {
           List<Handover> extended = Stream.concat(Stream.of(handover), chain.stream()).toList();
-          if (getLoad(handover.target().host()) <= sourceLoad - 2) {
+          if (getLoad(handover.target().host()) <= maxTargetLoad) {
             return extended;
           }
           chains.add(extended);

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -24,6 +25,9 @@ import java.util.Set;
  * <p>Only a condition that has lasted for the stability period counts: a leader's term, a
  * candidate's health, a member's slowness. Leading can itself make a member slow, so a slow leader
  * that was replaced is no candidate for a hold-down time, which doubles at each replacement.
+ *
+ * <p>During a drain, a handover also interrupts moves, and a busy host must compile a leader's
+ * code. The smallest imbalance, which each election leaves, must then last for several periods.
  */
 public final class LeaderTracker {
   /** A report that lists this many unavailable copies may omit others. */
@@ -34,6 +38,7 @@ public final class LeaderTracker {
 
   private static final long SLOW_MARGIN_MICROS = 5000;
 
+  private static final int DRAIN_IMBALANCE_PERIOD_COUNT = 6;
   private static final int HOLD_DOWN_PERIOD_COUNT = 30;
   private static final int MAX_HOLD_DOWN_DOUBLINGS = 7;
 
@@ -65,6 +70,9 @@ public final class LeaderTracker {
 
   private final long stabilityMillis;
   private final Map<String, GroupHistory> groupsByNamespace = new HashMap<>();
+
+  /** Since then, a drain has been running and every round has had a plan. */
+  private OptionalLong imbalanceStartMillis = OptionalLong.empty();
 
   public LeaderTracker(Duration stabilityPeriod) {
     stabilityMillis = stabilityPeriod.toMillis();
@@ -123,7 +131,22 @@ public final class LeaderTracker {
     return groupsByNamespace.values().stream()
             .anyMatch(history -> nowMillis < history.handoverExpiryMillis)
         ? List.of()
-        : LeaderPlanner.planRound(groups, drainingHosts);
+        : planHandovers(groups, drainingHosts, nowMillis);
+  }
+
+  private List<List<Handover>> planHandovers(
+      List<Group> groups, Set<String> drainingHosts, long nowMillis) {
+    List<List<Handover>> chains =
+        LeaderPlanner.planRound(groups, drainingHosts, LeaderPlanner.MIN_LOAD_DIFFERENCE);
+    if (chains.isEmpty() || drainingHosts.isEmpty()) {
+      imbalanceStartMillis = OptionalLong.empty();
+      return chains;
+    }
+    long startMillis = imbalanceStartMillis.orElse(nowMillis);
+    imbalanceStartMillis = OptionalLong.of(startMillis);
+    return nowMillis - startMillis >= stabilityMillis * DRAIN_IMBALANCE_PERIOD_COUNT
+        ? chains
+        : LeaderPlanner.planRound(groups, drainingHosts, LeaderPlanner.MIN_LOAD_DIFFERENCE + 1);
   }
 
   /** Records an attempt of a handover of the latest round. */

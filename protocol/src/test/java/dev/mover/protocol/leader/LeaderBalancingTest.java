@@ -143,6 +143,18 @@ class LeaderBalancingTest {
   }
 
   @Test
+  void drainPostponesOnlyTheSmallestImbalance() {
+    namespaces.add(new Namespace(List.of(0, 1, 2)));
+    IntStream.range(0, 3).forEach(_ -> namespaces.add(new Namespace(List.of(3, 4, 5))));
+    drainingNamespaces.add("0");
+
+    // The loads 3, 0, 0 become 2, 1, 0 after one period, and 1, 1, 1 after six more.
+    assertThat(runRounds(11)).hasSize(1);
+    assertThat(runRounds(59)).isEmpty();
+    assertThat(runRounds(1)).hasSize(1);
+  }
+
+  @Test
   void replacesASlowLeaderOfADrainingNamespaceButNotForABriefSpike() {
     namespaces.add(new Namespace(List.of(0, 1, 2)));
     drainingNamespaces.add("0");

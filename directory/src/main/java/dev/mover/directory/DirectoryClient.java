@@ -271,7 +271,11 @@ public final class DirectoryClient {
               HeartbeatResponse response =
                   group
                       .getRpcClient()
-                      .call(address, DirectoryMethods.HEARTBEAT, request, HEARTBEAT_TIMEOUT);
+                      .call(
+                          address,
+                          DirectoryMethods.HEARTBEAT.toReadOnly(),
+                          request,
+                          HEARTBEAT_TIMEOUT);
               if (!response.getDirectoryId().isEmpty()) {
                 directoryId.set(response.getDirectoryId());
               }

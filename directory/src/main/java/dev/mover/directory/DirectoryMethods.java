@@ -69,7 +69,8 @@ public final class DirectoryMethods {
    * fingerprint}.
    */
   public static final RpcMethod<Int64Value, ClusterView> GET_MEMBERSHIPS =
-      new RpcMethod<>("directory.getMemberships", Int64Value.parser(), ClusterView.parser());
+      new RpcMethod<>("directory.getMemberships", Int64Value.parser(), ClusterView.parser())
+          .toReadOnly();
 
   /** Fails with LOST if the directory has lost its state. */
   public static final RpcMethod<Empty, BackupReport> DESCRIBE_BACKUPS =

@@ -7,7 +7,8 @@ import com.google.protobuf.Parser;
  * The name and message types of a remote procedure. The name is part of the wire format.
  *
  * @param isMultiplexed a call without bodies shares one connection with all others to its address
- * @param isReadOnly a call has no effect, so its caller need not know whether it was sent
+ * @param isReadOnly a call has no durable effect, so its caller need not know whether it was sent.
+ *     No ping precedes it on an idle connection, so it can fail because the server has restarted
  */
 public record RpcMethod<Q extends MessageLite, R extends MessageLite>(
     String name,

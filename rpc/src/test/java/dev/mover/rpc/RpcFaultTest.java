@@ -92,6 +92,18 @@ class RpcFaultTest extends RpcFixture {
   }
 
   @Test
+  void readOnlyCallUsesAnIdleConnectionWithoutAPing() throws Exception {
+    try (FaultProxy proxy = new FaultProxy(server.getPort())) {
+      client.call(proxy.getAddress(), ECHO, REQUEST, TIMEOUT);
+      proxy.freeze();
+      Thread.sleep(ConnectionPool.VALIDATION_AGE.multipliedBy(2));
+      assertStatus(
+          Status.TIMEOUT,
+          () -> client.call(proxy.getAddress(), ECHO.toReadOnly(), REQUEST, TIMEOUT));
+    }
+  }
+
+  @Test
   void stalePooledConnectionIsReplacedBeforeSending() throws Exception {
     try (FaultProxy proxy = new FaultProxy(server.getPort())) {
       client.call(proxy.getAddress(), ECHO, REQUEST, TIMEOUT);

@@ -33,7 +33,7 @@ public final class PeerTransport implements Closeable {
   public static final RpcMethod<StreamHeader, Empty> STREAM =
       new RpcMethod<>("raft.stream", StreamHeader.parser(), Empty.parser());
   public static final RpcMethod<TermRequest, TermResponse> GET_TERM =
-      new RpcMethod<>("raft.getTerm", TermRequest.parser(), TermResponse.parser());
+      new RpcMethod<>("raft.getTerm", TermRequest.parser(), TermResponse.parser()).toReadOnly();
   private static final int WINDOW_BYTES =
       EnvelopeReader.MAX_MESSAGE_BYTES + EnvelopeReader.MAX_MERGED_BYTES;
   private static final int MIN_MESSAGE_WEIGHT_BYTES = 16 << 10;

@@ -210,7 +210,8 @@ public final class RpcClient implements Closeable {
       throws RpcException {
     Connection connection;
     try {
-      connection = pool.acquire(address, deadlineNanos.getAsLong(), cancellation);
+      connection =
+          pool.acquire(address, !method.isReadOnly(), deadlineNanos.getAsLong(), cancellation);
     } catch (IOException e) {
       throw RpcException.createUnreachable(address, e);
     }

@@ -63,10 +63,14 @@ public final class ConnectionPool implements Closeable {
     timer = new ConnectionTimer("rpc-client-timer", this::checkConnections);
   }
 
-  public Connection acquire(String address, long deadlineNanos, Cancellation cancellation)
+  /** Unless {@code needsValidation}, the result may be an idle connection whose peer has failed. */
+  public Connection acquire(
+      String address, boolean needsValidation, long deadlineNanos, Cancellation cancellation)
       throws IOException {
     IdleConnection idle = getIdleConnections(address).pollFirst();
-    if (idle != null) {
+    if (idle != null && !needsValidation && !idle.connection().isClosed()) {
+      return idle.connection();
+    } else if (idle != null) {
       return reuseOrConnect(idle, address, deadlineNanos, cancellation);
     }
     Semaphore permits =

@@ -48,6 +48,10 @@ public final class LogStore implements Closeable {
   private volatile long commitIndex;
   private volatile long firstRetainedIndex;
 
+  // Every request reads these. Behind the monitor, hundreds of readers would delay the appends.
+  private volatile long lastIndex;
+  private volatile Membership latestMembership = Membership.getDefaultInstance();
+
   /** Guarded by {@code flushLock}. After a failed fsync, a later one would prove nothing. */
   private @Nullable IOException flushFailure;
 
@@ -105,8 +109,8 @@ public final class LogStore implements Closeable {
     return firstRetainedIndex;
   }
 
-  public synchronized long getLastIndex() {
-    return getBaseIndex() + entries.getEntryCount();
+  public long getLastIndex() {
+    return lastIndex;
   }
 
   public synchronized LogPosition getLastPosition() {
@@ -138,7 +142,7 @@ public final class LogStore implements Closeable {
   }
 
   public Membership getLatestMembership() {
-    return getMembership(Long.MAX_VALUE);
+    return latestMembership;
   }
 
   public synchronized SnapshotMarker createMarker(long index) {
@@ -214,7 +218,7 @@ public final class LogStore implements Closeable {
         content.getMembershipChange() ? LogRecord.Type.MEMBERSHIP : LogRecord.Type.COMMANDS;
     LogRecord record =
         new LogRecord(type, content.getTerm(), index, commitIndex, content.getBody());
-    StoredEntry entry = entries.addEntry(record);
+    StoredEntry entry = addEntry(record);
     entry.cachedBody = content.getBody();
     evictedIndex = Math.min(evictedIndex, index - 1);
     pendingRecords.add(new PendingRecord(record, entry));
@@ -347,13 +351,25 @@ public final class LogStore implements Closeable {
     state = newState;
     entries.removeThrough(type == LogRecord.Type.RESET ? Long.MAX_VALUE : getBaseIndex());
     advanceCommitIndex(getBaseIndex());
+    publishEnd();
+  }
+
+  private StoredEntry addEntry(LogRecord record) throws IOException {
+    StoredEntry entry = entries.addEntry(record);
+    publishEnd();
+    return entry;
+  }
+
+  private void publishEnd() {
+    latestMembership = getMembership(Long.MAX_VALUE);
+    lastIndex = getBaseIndex() + entries.getEntryCount();
   }
 
   private void recoverState() throws IOException {
     segments.replayRecords(
         (record, location) -> {
           if (record.isEntry()) {
-            entries.addEntry(record).location = location;
+            addEntry(record).location = location;
             advanceCommitIndex(record.commitIndex());
           } else {
             applyState(record.type(), MemberState.parseFrom(record.body()));

@@ -279,6 +279,7 @@ final class DrainDriver implements MoveObserver {
 
   private synchronized void beginMoves() {
     List<NamespaceStatus> namespaces = cluster.topology().getNamespaces();
+    scheduler.advanceTime(sinceStart.elapsed());
     while (!stopRequested) {
       List<DirectoryCommand> run = scheduler.planRun(drain, namespaces, RandomIds::generateId);
       if (run.isEmpty()) {

@@ -156,6 +156,8 @@ final class SimulatedCoordinator {
 
   private void beginMoves(DrainRecord drain, List<NamespaceRecord> records) {
     DrainScheduler scheduler = getScheduler(drain.getId());
+    // A slow start would only reduce the number of concurrent moves that a run explores.
+    scheduler.advanceTime(Duration.ofMinutes(1));
     NamespaceStatus.Builder status =
         NamespaceStatus.newBuilder().setAvailable(true).setFreeBytes(1_000);
     List<NamespaceStatus> namespaces =

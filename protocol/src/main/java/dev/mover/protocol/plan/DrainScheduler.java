@@ -122,6 +122,11 @@ public final class DrainScheduler {
     return window.getSize();
   }
 
+  /** {@code drainAge} is the time since this scheduler took over the drain. */
+  public void advanceTime(Duration drainAge) {
+    window.advanceTime(drainAge);
+  }
+
   public boolean hasCandidates() {
     return !queue.isEmpty();
   }
@@ -133,7 +138,9 @@ public final class DrainScheduler {
    */
   public List<DirectoryCommand> planRun(
       DrainRecord drain, List<NamespaceStatus> namespaces, Supplier<String> moveIds) {
-    if (!hasCapacity(drain, getMoveCount()) || namespaces.isEmpty()) {
+    if (!hasCapacity(drain, getMoveCount())
+        || getMoveCount() >= window.getMaxTotalCount()
+        || namespaces.isEmpty()) {
       return List.of();
     }
     Targets current = getTargets(drain, namespaces);
@@ -314,9 +321,9 @@ public final class DrainScheduler {
         window.getSize() - countWindowedMoves(), getMaxMoveCount(drain, current) - getMoveCount());
   }
 
-  private static int getMaxMoveCount(DrainRecord drain, Targets current) {
+  private int getMaxMoveCount(DrainRecord drain, Targets current) {
     return Math.min(
-        drain.getConcurrency(), current.countAvailable() * DrainDestinations.MAX_MOVE_COUNT);
+        Math.min(drain.getConcurrency(), window.getMaxTotalCount()), current.countAvailable() * DrainDestinations.MAX_MOVE_COUNT);
   }
 
   /** A run waits for a quarter of the slots at most, and leaves one to every other destination. */

@@ -7,7 +7,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The number of moves that a drain runs at once. It changes once per round of as many moves as ran
+ * The number of moves that a drain runs at once. It starts small, because the first moves cost
+ * several times as much while the nodes compile their code. It changes once per round of as many moves as ran
  * at once, by the least of three ratios between a target and a median of the round.
  *
  * <ul>
@@ -20,29 +21,35 @@ import java.util.stream.Stream;
  * Not thread-safe.
  */
 final class DrainWindow {
+  static final int INITIAL_SIZE = 3;
+
   /**
-   * The initial size, and the lowest. Concurrent moves share the commits of a slow source, so a
+   * The lowest size after the start. Concurrent moves share the commits of a slow source, so a
    * smaller window would only keep its busy resources there for longer.
    */
-  static final int MIN_SIZE = 96;
+  static final int MIN_SIZE = 24;
+
+  /** The start also ends if its moves are long. */
+  private static final Duration START_DOUBLING_TIME = Duration.ofMillis(750);
 
   private static final double MAX_FACTOR = 2;
 
-  /** A target is this multiple of the lowest median, plus a margin. */
+  /** A target is this multiple of the lowest median. */
   private static final double TARGET_FACTOR = 1.5;
 
   /** Concurrent moves share file system syncs, which start only a few times a second. */
-  private static final Duration DURATION_MARGIN = Duration.ofMillis(250);
+  private static final Duration MIN_BASE_DURATION = Duration.ofMillis(200);
 
-  private static final Duration COMMIT_MARGIN = Duration.ofMillis(10);
+  /** A shorter commit varies too much with the scheduling of its threads. */
+  private static final Duration MIN_BASE_COMMIT = Duration.ofMillis(10);
 
   private static final class Signal {
-    final Duration margin;
+    final Duration minBase;
     final List<Long> samplesNanos = new ArrayList<>();
     long baseNanos = Long.MAX_VALUE;
 
-    Signal(Duration margin) {
-      this.margin = margin;
+    Signal(Duration minBase) {
+      this.minBase = minBase;
     }
 
     /** Returns the ratio between the target and the round's median. */
@@ -54,21 +61,32 @@ final class DrainWindow {
       long medianNanos = Math.max(1, samplesNanos.get(samplesNanos.size() / 2));
       samplesNanos.clear();
       baseNanos = resetsBase ? medianNanos : Math.min(baseNanos, medianNanos);
-      return (TARGET_FACTOR * (double) baseNanos + (double) margin.toNanos())
-          / (double) medianNanos;
+      return TARGET_FACTOR * (double) Math.max(baseNanos, minBase.toNanos()) / (double) medianNanos;
     }
   }
 
-  private final Signal smallDuration = new Signal(DURATION_MARGIN);
-  private final Signal sourceCommit = new Signal(COMMIT_MARGIN);
-  private final Signal destinationCommit = new Signal(COMMIT_MARGIN);
+  private final Signal smallDuration = new Signal(MIN_BASE_DURATION);
+  private final Signal sourceCommit = new Signal(MIN_BASE_COMMIT);
+  private final Signal destinationCommit = new Signal(MIN_BASE_COMMIT);
   private boolean wasRoundSlow;
   private int roundMoveCount;
   private int maxConcurrentCount;
-  private int size = MIN_SIZE;
+  private int size = INITIAL_SIZE;
+  private int startSize = INITIAL_SIZE;
 
   int getSize() {
-    return size;
+    return Math.max(size, Math.min(startSize, MIN_SIZE));
+  }
+
+  /** Returns the limit of all moves, with those that need no room in the window. */
+  int getMaxTotalCount() {
+    return Math.max(size, startSize);
+  }
+
+  /** {@code drainAge} is the time since the drain has begun or changed its coordinator. */
+  void advanceTime(Duration drainAge) {
+    double doublingCount = (double) drainAge.toMillis() / (double) START_DOUBLING_TIME.toMillis();
+    startSize = Math.max(startSize, (int) (INITIAL_SIZE * Math.pow(2, doublingCount)));
   }
 
   void recordSourceCommit(Duration latency) {
@@ -88,7 +106,7 @@ final class DrainWindow {
       smallDuration.samplesNanos.add(duration.toNanos());
     }
     maxConcurrentCount = Math.max(maxConcurrentCount, concurrentCount);
-    if (++roundMoveCount < Math.max(MIN_SIZE, maxConcurrentCount)) {
+    if (++roundMoveCount < Math.max(Math.min(getSize(), MIN_SIZE), maxConcurrentCount)) {
       return;
     }
     // The minimum size measures the bases again, in case the cluster is slow for another reason.
@@ -102,7 +120,7 @@ final class DrainWindow {
     boolean isFirstSlowRound = factor < 1 && !wasRoundSlow;
     wasRoundSlow = factor < 1;
     factor = isFirstSlowRound ? 1 : Math.clamp(factor, 1 / MAX_FACTOR, MAX_FACTOR);
-    size = Math.max(MIN_SIZE, (int) (Math.min(size, maxConcurrentCount) * factor));
+    size = Math.max(INITIAL_SIZE, (int) (Math.min(getSize(), maxConcurrentCount) * factor));
     roundMoveCount = 0;
     maxConcurrentCount = 0;
   }

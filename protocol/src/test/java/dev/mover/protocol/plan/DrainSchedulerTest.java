@@ -31,7 +31,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class DrainSchedulerTest {
 
@@ -48,9 +51,27 @@ final class DrainSchedulerTest {
   private static final NamespaceStatus DESTINATION = createStatus("ns-2", 1L << 44, 0);
   private static final Duration MOVE_DURATION = Duration.ofMillis(100);
 
-  private final DrainScheduler scheduler = new DrainScheduler();
+  private DrainScheduler scheduler = new DrainScheduler();
   private DrainRecord drain = DRAIN;
   private int moveCount;
+
+  @BeforeEach
+  void endSlowStart() {
+    scheduler.advanceTime(Duration.ofMinutes(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, MIB, GIB})
+  void startsWithThreeMovesOfAnySize(long sizeBytes) {
+    scheduler = new DrainScheduler();
+    setConcurrency(256);
+    setCandidates(LongStream.range(sizeBytes, sizeBytes + 200).toArray());
+    assertThat(beginMoves(createDestinations(4))).hasSize(3);
+
+    scheduler.advanceTime(Duration.ofMillis(750));
+
+    assertThat(beginMoves(createDestinations(4))).hasSize(3);
+  }
 
   @Test
   void beginsTheLargestResourcesUpToTheConcurrency() {
@@ -463,7 +484,7 @@ final class DrainSchedulerTest {
   /** Returns the moves of the last round. */
   private List<BeginMove> runRounds(NamespaceStatus... namespaces) {
     List<BeginMove> moves = List.of();
-    for (int round = 0; round < 8; round++) {
+    for (int round = 0; round < 16; round++) {
       moves = beginMoves(namespaces);
       moves.forEach(move -> finishMove(move, MOVE_DURATION));
     }

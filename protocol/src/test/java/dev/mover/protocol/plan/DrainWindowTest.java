@@ -13,17 +13,34 @@ final class DrainWindowTest {
   private final DrainWindow window = new DrainWindow();
 
   @Test
-  void sizeSettlesJustAboveWhatSaturatesTheNodes() {
-    runRounds(Duration.ofMillis(200), /* saturatingCount= */ 120, /* concurrency= */ 1_024);
+  void startsWithThreeMovesAndAtMostDoublesInEachRound() {
+    for (int expectedSize : new int[] {3, 6, 12, 24, 48}) {
+      assertThat(getSize()).isEqualTo(expectedSize);
+      assertThat(window.getMaxTotalCount()).isEqualTo(expectedSize);
+      runRound(Duration.ofMillis(10));
+    }
+  }
 
-    // The target is 1.5 * 200 ms + 250 ms.
-    assertThat(getSize()).isBetween(325, 330);
+  @Test
+  void startWithoutFinishedMovesReachesOnlyTheMinimum() {
+    window.advanceTime(Duration.ofMillis(750));
+    assertThat(getSize()).isEqualTo(6);
+
+    window.advanceTime(Duration.ofDays(1));
+    assertThat(getSize()).isEqualTo(DrainWindow.MIN_SIZE);
+    assertThat(window.getMaxTotalCount()).isEqualTo(Integer.MAX_VALUE);
+  }
+
+  @Test
+  void sizeSettlesJustAboveWhatSaturatesTheNodes() {
+    runRounds(Duration.ofMillis(200), /* saturatingCount= */ 60, /* concurrency= */ 256);
+
+    assertThat(getSize()).isBetween(60, 90);
   }
 
   @Test
   void oneSlowRoundKeepsTheSizeAndASecondReducesIt() {
-    runRound(Duration.ofMillis(200));
-    runRound(Duration.ofMillis(200));
+    runRounds(Duration.ofMillis(200), /* saturatingCount= */ 200, /* concurrency= */ 1_024);
     int size = getSize();
 
     runRound(Duration.ofSeconds(2));
@@ -35,13 +52,14 @@ final class DrainWindowTest {
 
   @Test
   void sizeGrowsByHalfInEachRoundOnALongPath() {
+    window.advanceTime(Duration.ofDays(1));
     for (int round = 1; round <= 6; round++) {
       int size = getSize();
       for (int count = 0; count < size; count++) {
         window.recordSourceCommit(Duration.ofMillis(80));
         window.recordMove(/* sizeBytes= */ 1, Duration.ofSeconds(1), size);
       }
-      assertThat(getSize()).isGreaterThan(size * 3 / 2);
+      assertThat(getSize()).isEqualTo(size * 3 / 2);
     }
   }
 
@@ -62,14 +80,14 @@ final class DrainWindowTest {
       }
     }
 
-    assertThat(getSize()).isBetween(240, 250);
+    assertThat(getSize()).isBetween(100, 150);
   }
 
   @Test
   void sizeGrowsOnlyAsFarAsItIsUsed() {
-    runRounds(Duration.ofMillis(200), /* saturatingCount= */ 1_000, /* concurrency= */ 100);
+    runRounds(Duration.ofMillis(200), /* saturatingCount= */ 1_000, /* concurrency= */ 40);
 
-    assertThat(getSize()).isEqualTo(200);
+    assertThat(getSize()).isBetween(40, 60);
   }
 
   @Test
@@ -77,8 +95,8 @@ final class DrainWindowTest {
     runRounds(Duration.ofMillis(200), /* saturatingCount= */ 1_000, /* concurrency= */ 256);
     assertThat(getSize()).isGreaterThanOrEqualTo(256);
 
-    runRounds(Duration.ofMillis(200), /* saturatingCount= */ 60, /* concurrency= */ 256);
-    assertThat(getSize()).isBetween(160, 165);
+    runRounds(Duration.ofMillis(200), /* saturatingCount= */ 30, /* concurrency= */ 256);
+    assertThat(getSize()).isBetween(30, 45);
   }
 
   @Test

@@ -35,6 +35,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Scheduling and memory
 
 - [A scheduler that knows the disk](disk-scheduler.md)
+- [Clients' latency during a drain](client-latency.md)
 - [The background scheduler's controller](background-scheduler.md)
 - [Continuous reclaim, and the limiters that the scheduler replaced](background-users.md)
 - [The scheduler's queue for processors](processor-queue.md)

@@ -3,7 +3,9 @@ package dev.mover.cli.node;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.cli.JGitEnvironment;
 import dev.mover.runtime.HeapPrefaulter;
+import dev.mover.runtime.concurrent.TimeSlices;
 import dev.mover.runtime.config.NodeConfig;
+import dev.mover.runtime.config.NodeRole;
 import dev.mover.runtime.config.Settings;
 import dev.mover.runtime.failure.Fatal;
 import dev.mover.runtime.failure.ThreadFailures;
@@ -48,6 +50,9 @@ public final class NodeProcess {
     DurableFiles.enableHaltOnSyncFailure();
     SystemError.preloadClasses();
     JGitEnvironment.isolateConfiguration();
+    if (config.role() == NodeRole.STORAGE || config.role() == NodeRole.GATEWAY) {
+      TimeSlices.shortenAllSlices();
+    }
     RunningNode node = RunningNode.start(config);
     HeapPrefaulter.start();
     Runtime.getRuntime()

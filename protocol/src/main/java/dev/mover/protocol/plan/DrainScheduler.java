@@ -323,7 +323,8 @@ public final class DrainScheduler {
 
   private int getMaxMoveCount(DrainRecord drain, Targets current) {
     return Math.min(
-        Math.min(drain.getConcurrency(), window.getMaxTotalCount()), current.countAvailable() * DrainDestinations.MAX_MOVE_COUNT);
+        Math.min(drain.getConcurrency(), window.getMaxTotalCount()),
+        current.countAvailable() * DrainDestinations.MAX_MOVE_COUNT);
   }
 
   /** A run waits for a quarter of the slots at most, and leaves one to every other destination. */

@@ -8,8 +8,8 @@ import java.util.stream.Stream;
 
 /**
  * The number of moves that a drain runs at once. It starts small, because the first moves cost
- * several times as much while the nodes compile their code. It changes once per round of as many moves as ran
- * at once, by the least of three ratios between a target and a median of the round.
+ * several times as much while the nodes compile their code. It changes once per round of as many
+ * moves as ran at once, by the least of three ratios between a target and a median of the round.
  *
  * <ul>
  *   <li>The duration of small moves. Once more concurrency only lengthens them, it adds no

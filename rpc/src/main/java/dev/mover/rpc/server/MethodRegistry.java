@@ -11,6 +11,7 @@ import dev.mover.rpc.bulk.BulkSession;
 import dev.mover.rpc.connection.Connection;
 import dev.mover.rpc.connection.MultiplexedFrames;
 import dev.mover.rpc.server.RpcServer.StreamingHandler;
+import dev.mover.runtime.concurrent.TimeSlices;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -127,6 +128,7 @@ final class MethodRegistry {
       new StreamExchange<>(connection).finish(createUnregisteredError(name));
     } else {
       invokeHandler(registration, payload, connection);
+      TimeSlices.endBackgroundWork();
     }
   }
 

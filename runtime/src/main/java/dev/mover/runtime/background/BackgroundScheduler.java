@@ -3,6 +3,7 @@ package dev.mover.runtime.background;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.mover.runtime.concurrent.ProgressMonitor;
+import dev.mover.runtime.concurrent.TimeSlices;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -234,6 +235,7 @@ public final class BackgroundScheduler {
 
   /** Waits before {@code byteCount} bytes are sent at once. */
   public void awaitUplink(long byteCount, long priority) {
+    TimeSlices.beginBackgroundWork();
     uplink.awaitAdmission(Work.createCharge(byteCount), priority);
   }
 
@@ -360,6 +362,7 @@ public final class BackgroundScheduler {
   }
 
   private void admitDiskWork(PacedQueue queue, Work work, long basePriority) {
+    TimeSlices.beginBackgroundWork();
     RunningWork outer = RUNNING_WORK.get();
     if (outer != null) {
       outer.queue.finishWork(outer.work);
@@ -391,6 +394,7 @@ public final class BackgroundScheduler {
         System::nanoTime,
         ThreadTimes::readCurrentThread,
         slice -> {
+          TimeSlices.beginBackgroundWork();
           runQueueDelay.addSample(slice);
           // The first grant follows a short slice, and may admit a longer one.
           awaitProcessor(

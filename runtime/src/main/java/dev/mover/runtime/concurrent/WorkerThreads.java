@@ -9,6 +9,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Pooled platform threads for tasks that use the disk or much CPU. A virtual thread keeps its
@@ -56,6 +57,17 @@ public final class WorkerThreads {
         ThreadFailures.reportFatalFailure(e);
         throw e;
       }
+    }
+
+    @Override
+    protected void beforeExecute(Thread thread, Runnable task) {
+      TimeSlices.prepareWorker();
+    }
+
+    /** An idle thread needs its short slice when the next task wakes it. */
+    @Override
+    protected void afterExecute(Runnable task, @Nullable Throwable failure) {
+      TimeSlices.endBackgroundWork();
     }
 
     void executeOptionalTask(Runnable task) {

@@ -18,11 +18,12 @@ import java.nio.file.Path;
  * The system calls of 64-bit Linux that the JDK lacks. Each returns its result, or {@code -errno}.
  */
 public final class SystemCalls {
+  private static final boolean IS_ARM = "aarch64".equals(System.getProperty("os.arch"));
+
   public static final int O_RDONLY = 0;
   public static final int O_RDWR = 2;
   public static final int O_CREAT = 0x40;
-  public static final int O_DIRECT =
-      "aarch64".equals(System.getProperty("os.arch")) ? 0x10000 : 0x4000;
+  public static final int O_DIRECT = IS_ARM ? 0x10000 : 0x4000;
   public static final int SEEK_END = 2;
   public static final int SEEK_DATA = 3;
   public static final int SEEK_HOLE = 4;
@@ -41,6 +42,12 @@ public final class SystemCalls {
   private static final int OWNER_READ_WRITE = 0x180;
   private static final int PUNCH_HOLE_KEEP_SIZE = 3;
   private static final int SYNC_FILE_RANGE_WRITE = 2;
+
+  // The C library has no functions for these calls before glibc 2.41; see sched_setattr(2).
+  private static final long SYS_SCHED_SETATTR = IS_ARM ? 274 : 314;
+  private static final long SYS_SCHED_GETATTR = IS_ARM ? 275 : 315;
+  private static final long SCHED_ATTR_BYTES = 48;
+  private static final long SCHED_RUNTIME_OFFSET = 24;
 
   private static final Linker LINKER = Linker.nativeLinker();
   private static final Linker.Option ERRNO = Linker.Option.captureCallState("errno");
@@ -92,6 +99,12 @@ public final class SystemCalls {
       linkFunction("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT), ERRNO);
   private static final MethodHandle STATVFS =
       linkFunction("statvfs", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS), ERRNO);
+  private static final MethodHandle SYSCALL =
+      linkFunction(
+          "syscall",
+          FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
+          ERRNO,
+          Linker.Option.firstVariadicArg(1));
   private static final MethodHandle STRERROR =
       linkFunction("strerror", FunctionDescriptor.of(JAVA_LONG, JAVA_INT));
 
@@ -165,6 +178,21 @@ public final class SystemCalls {
   public static long madvise(MemorySegment memory, int advice) {
     return invokeFunction(
         state -> (int) MADVISE.invokeExact(state, memory, memory.byteSize(), advice));
+  }
+
+  /** Sets a thread's time slice, and keeps its scheduling policy and its nice value. */
+  public static long setTimeSlice(long threadId, long sliceNanos) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
+      long result = invokeSyscall(SYS_SCHED_GETATTR, threadId, attributes, SCHED_ATTR_BYTES);
+      attributes.set(JAVA_LONG, SCHED_RUNTIME_OFFSET, sliceNanos);
+      return result < 0 ? result : invokeSyscall(SYS_SCHED_SETATTR, threadId, attributes, 0);
+    }
+  }
+
+  private static long invokeSyscall(long number, long first, MemorySegment second, long third) {
+    return invokeFunction(
+        state -> (long) SYSCALL.invokeExact(state, number, first, second, third, 0L));
   }
 
   static int statvfs(Path path, MemorySegment result) {

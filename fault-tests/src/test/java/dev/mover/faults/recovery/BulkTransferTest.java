@@ -105,6 +105,29 @@ final class BulkTransferTest extends RecoveryTestBase {
     sweepOldCopy(movePath, "COMPLETED");
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void slowLeaderLetsAnotherMemberFinishTheMove(Kind kind) throws IOException {
+    TestResource resource = createResource(kind, source, RESOURCE_BYTES);
+    awaitCompleteReplicas(resource, source);
+    List<String> slowIds = List.of(destination.awaitLeader());
+    LinkCondition slowLink = LinkCondition.createSlow(Duration.ZERO, MEBIBYTE / 4);
+    network.setCondition(source.getMemberIds(), slowIds, slowLink);
+    network.setCondition(destination.getPeerIds(slowIds.getFirst()), slowIds, slowLink);
+    List<String> senderIds = new ArrayList<>(source.getMemberIds());
+    senderIds.addAll(destination.getPeerIds(slowIds.getFirst()));
+    long startBytes = network.countBytes(senderIds, slowIds);
+
+    String movePath = startMove(resource, destination);
+    awaitMove(movePath, "SWITCHED");
+
+    assertThat(network.countBytes(senderIds, slowIds) - startBytes).isLessThan(RESOURCE_BYTES / 2);
+    resource.assertContent();
+    network.healAllLinks();
+    awaitCompleteReplicas(resource, destination);
+    sweepOldCopy(movePath, "COMPLETED");
+  }
+
   /** The leader stops sending restores to a member with 64 unfinished ones. */
   @Test
   void stalledFollowerCompletesEveryReplicaWithoutASweepOrARequest() throws IOException {

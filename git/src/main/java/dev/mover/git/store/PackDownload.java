@@ -1,5 +1,6 @@
 package dev.mover.git.store;
 
+import com.google.common.collect.Iterators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
@@ -30,7 +31,10 @@ final class PackDownload {
 
   private static final int MAX_UNFINISHED_CHUNK_COUNT = 2;
 
-  /** The piece may be fetched early, but is written only after {@code prerequisite}. */
+  /**
+   * The piece is written only after {@code prerequisite}, and requested earlier only on a long
+   * path.
+   */
   private record PieceTask(ChunkDownload chunk, int index, @Nullable ChunkDownload prerequisite) {}
 
   private final PackDirectory packs;
@@ -62,9 +66,18 @@ final class PackDownload {
       source.reportResumption(piece -> canSupply(heldPieces.get(piece)));
       ParallelTasks.runAll(downloads, PackDirectory.CHUNK_CONCURRENCY, ChunkDownload::wasStored);
     }
-    PieceWindow.fetchAll(
-        listTasks(downloads).iterator(),
+    List<PieceTask> tasks = listTasks(downloads);
+    PieceWindow window = new PieceWindow(tasks.size());
+    window.fetchAll(
+        Iterators.transform(tasks.iterator(), task -> awaitRequestTurn(task, window)),
         task -> task.chunk().fetchAndVerify(task.index(), task.prerequisite()));
+  }
+
+  private static PieceTask awaitRequestTurn(PieceTask task, PieceWindow window) {
+    if (task.prerequisite() != null && !window.isPathLong()) {
+      Uninterruptibles.awaitUninterruptibly(task.prerequisite().pendingPieces);
+    }
+    return task;
   }
 
   /**

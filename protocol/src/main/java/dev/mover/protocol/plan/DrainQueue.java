@@ -124,27 +124,29 @@ final class DrainQueue {
     return largeCandidates.isEmpty() ? null : largeCandidates.last();
   }
 
-  /**
-   * The largest resource precedes the busy ones if it risks being the tail and fewer than {@code
-   * maxCriticalCount} moves of at least its size are in progress.
-   */
+  /** A critical resource precedes the busy ones, but for the busiest. */
   @Nullable Candidate peekLarge(Collection<Candidate> largeMoving, long maxCriticalCount) {
-    Candidate largest = peekLargest();
-    if (largest == null) {
-      return null;
-    }
     Candidate busiest = peekBusy(busyLargeIds);
-    if (busiest == null) {
-      return largest;
-    }
-    boolean isCritical =
-        largest.sizeBytes() > CRITICAL_SIZE_FRACTION * queuedBytes
-            && !largeMoving.isEmpty()
+    return busiest != null
+            && (largeMoving.isEmpty() || peekCritical(largeMoving, maxCriticalCount) == null)
+        ? busiest
+        : peekLargest();
+  }
+
+  /**
+   * Returns the largest resource if it risks being the tail and fewer than {@code maxCount} moves
+   * of at least its size are in progress.
+   */
+  @Nullable Candidate peekCritical(Collection<Candidate> largeMoving, long maxCount) {
+    Candidate largest = peekLargest();
+    return largest != null
+            && largest.sizeBytes() > CRITICAL_SIZE_FRACTION * queuedBytes
             && largeMoving.stream()
                     .filter(other -> other.sizeBytes() >= largest.sizeBytes())
                     .count()
-                < maxCriticalCount;
-    return isCritical ? largest : busiest;
+                < maxCount
+        ? largest
+        : null;
   }
 
   private SequencedSet<Candidate> selectSet(Candidate candidate) {

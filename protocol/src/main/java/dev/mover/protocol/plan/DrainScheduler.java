@@ -298,15 +298,20 @@ public final class DrainScheduler {
   private @Nullable Candidate peekLarge(DrainRecord drain) {
     boolean hasSmall = queue.getSmallCount() > 0;
     int largeCount = largeCandidatesByMoveId.size();
-    if (!byteWindow.hasCapacity(drain.getMaxBytesPerSecond())
-        || (hasSmall && 2 * largeCount >= drain.getConcurrency())) {
+    if (hasSmall && 2 * largeCount >= drain.getConcurrency()) {
       return null;
+    }
+    long maxCriticalCount = byteWindow.getHalfMoveCount(drain.getMaxBytesPerSecond());
+    if (!byteWindow.hasCapacity(drain.getMaxBytesPerSecond())) {
+      // The busy resources are known first, and may fill the window before the listing arrives.
+      Candidate critical = queue.peekCritical(largeCandidatesByMoveId.values(), maxCriticalCount);
+      return critical != null && DrainMove.isBulk(critical) && drain.getMaxBytesPerSecond() == 0
+          ? critical
+          : null;
     }
     if (countWindowedMoves() < window.getSize()
         && !(hasSmall && 2 * (largeCount - bulkMoveCount) >= window.getSize())) {
-      return queue.peekLarge(
-          largeCandidatesByMoveId.values(),
-          byteWindow.getHalfMoveCount(drain.getMaxBytesPerSecond()));
+      return queue.peekLarge(largeCandidatesByMoveId.values(), maxCriticalCount);
     }
     Candidate largest = queue.peekLargest();
     return largest != null && DrainMove.isBulk(largest) ? largest : null;

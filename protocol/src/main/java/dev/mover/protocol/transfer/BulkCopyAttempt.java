@@ -16,13 +16,17 @@ import java.util.stream.Collectors;
  * Decides when the voters of a destination have restored enough replicas from one snapshot.
  * Thread-safe.
  *
- * <p>Once the leader and a majority have finished, the others get a grace period, which is short if
- * they are known to be slow. A member that is left out completes its replica from its peers. The
- * leader is never left out, since clients would wait for its replica after the cutover.
+ * <p>Once the leader and a majority have finished, the others get as long again, unless they are
+ * known to be slow. A member that is left out completes its replica from its peers. The leader is
+ * never left out, since clients would wait for its replica after the cutover, so a slow one should
+ * let another member lead.
  */
 public final class BulkCopyAttempt {
-  /** The grace period is this fraction of the majority's time, within the bounds below. */
-  private static final int GRACE_DIVISOR = 8;
+  /** Reports are a second old, so the members' bytes are compared only after this time. */
+  private static final long MIN_COMPARISON_NANOS = Duration.ofSeconds(4).toNanos();
+
+  /** The members of a slow transfer differ by the pieces in flight. */
+  private static final long MIN_LEAD_BYTES = 16 << 20;
 
   private static final long MIN_GRACE_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long MAX_GRACE_NANOS = Duration.ofMinutes(5).toNanos();
@@ -36,6 +40,7 @@ public final class BulkCopyAttempt {
   private final long startNanos;
   private final Map<String, NodeAddress> unfinishedVoters = new TreeMap<>();
   private final SortedMap<String, RestoreProgress> successes = new TreeMap<>();
+  private final Map<String, Long> receivedBytesByNodeId = new TreeMap<>();
   private final List<RestoreProgress> failures = new ArrayList<>();
 
   /** When the leader and a majority had finished. */
@@ -69,6 +74,11 @@ public final class BulkCopyAttempt {
     if (!hasOutcome) {
       updateConvergence(progress, nowNanos);
     }
+    receivedBytesByNodeId.put(
+        nodeId,
+        progress.getFailure().isEmpty() || !progress.getFinished()
+            ? progress.getTransferredBytes()
+            : 0);
     if (!progress.getFinished()) {
       return;
     }
@@ -90,6 +100,16 @@ public final class BulkCopyAttempt {
     return majorityNanos.isPresent()
         ? majorityNanos.getAsLong() + graceNanos - nowNanos
         : Long.MAX_VALUE;
+  }
+
+  /** Returns the member that should lead, if a majority is far ahead of the unfinished leader. */
+  public synchronized Optional<String> findSuccessor(long nowNanos) {
+    if (!unfinishedVoters.containsKey(leaderId) || !isFarBehind(leaderId, nowNanos)) {
+      return Optional.empty();
+    }
+    return receivedBytesByNodeId.entrySet().stream()
+        .max(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey);
   }
 
   /** Returns empty while the attempt continues. */
@@ -134,13 +154,25 @@ public final class BulkCopyAttempt {
             .allMatch(
                 voter ->
                     lags.isSlow(voter.getNodeId(), nowNanos)
+                        || isFarBehind(voter.getNodeId(), nowNanos)
                         || lateRelay.isLate(voter.getAddress(), nowNanos));
     graceNanos =
         areAllSlow
             ? SLOW_MEMBER_GRACE_NANOS
-            : Math.clamp((nowNanos - startNanos) / GRACE_DIVISOR, MIN_GRACE_NANOS, MAX_GRACE_NANOS);
+            : Math.clamp(nowNanos - startNanos, MIN_GRACE_NANOS, MAX_GRACE_NANOS);
     successes.keySet().forEach(lags::recordNoLag);
     unfinishedVoters.keySet().forEach(nodeId -> lags.beginLag(nodeId, nowNanos));
+  }
+
+  /** Returns whether a majority has received over twice as much as the member. */
+  private boolean isFarBehind(String nodeId, long nowNanos) {
+    long thresholdBytes = 2 * receivedBytesByNodeId.getOrDefault(nodeId, 0L) + MIN_LEAD_BYTES;
+    return nowNanos - startNanos >= MIN_COMPARISON_NANOS
+        && 2
+                * receivedBytesByNodeId.values().stream()
+                    .filter(bytes -> bytes > thresholdBytes)
+                    .count()
+            > voterCount;
   }
 
   private boolean hasMajority() {

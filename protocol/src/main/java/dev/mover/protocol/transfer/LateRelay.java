@@ -29,6 +29,10 @@ public final class LateRelay {
     return verdict;
   }
 
+  synchronized long getSequence() {
+    return verdict.getSequence();
+  }
+
   public boolean isLate(String receiver, long nowNanos) {
     return getVerdict(nowNanos).getLateRelay().equals(receiver);
   }

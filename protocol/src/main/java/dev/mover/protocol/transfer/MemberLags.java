@@ -3,6 +3,7 @@ package dev.mover.protocol.transfer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Queue;
 
@@ -19,6 +20,7 @@ public final class MemberLags {
   private static final long MIN_STALL_NANOS = Duration.ofSeconds(2).toNanos();
 
   private static final int MAX_BACKLOG_COUNT = 64;
+  private static final long MIN_HANDOVER_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
 
   private static final class Lags {
     /** When the majority finished each restore that this member has not. */
@@ -28,11 +30,22 @@ public final class MemberLags {
   }
 
   private final Map<String, Lags> lagsByNodeId = new HashMap<>();
+  private OptionalLong handoverNanos = OptionalLong.empty();
 
   /** Returns whether the member gets no further restore, and repairs those replicas later. */
   public synchronized boolean isBacklogFull(String nodeId, long nowNanos) {
     return isSlow(nodeId, nowNanos)
         && getLags(nodeId).backlogStartNanos.size() >= MAX_BACKLOG_COUNT;
+  }
+
+  /** Returns whether this leader may hand over now. Each handover interrupts all its moves. */
+  public synchronized boolean tryBeginHandover(long nowNanos) {
+    if (handoverNanos.isPresent()
+        && nowNanos - handoverNanos.getAsLong() < MIN_HANDOVER_INTERVAL_NANOS) {
+      return false;
+    }
+    handoverNanos = OptionalLong.of(nowNanos);
+    return true;
   }
 
   synchronized boolean isSlow(String nodeId, long nowNanos) {

@@ -1,12 +1,10 @@
 package dev.mover.protocol.transfer;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
 
@@ -15,7 +13,8 @@ import java.util.Set;
  * Thread-safe.
  *
  * <p>The order is: the local files, the relay that the {@link RelayRouter} names, the files of a
- * peer that was given the piece earlier, the source. Nothing waits for another receiver's progress.
+ * peer that may have got the piece earlier, the source. Nothing waits for another receiver's
+ * progress.
  *
  * @param <P> identifies a piece
  */
@@ -72,10 +71,7 @@ public final class PieceRouter<P> {
       recordProgress(piece, Progress.LOADED);
     }
     return new Search(
-        pieceHash,
-        progress == Progress.STORED,
-        allowsRelays,
-        progress == null && !isResumed ? List.of() : relays.listPeers(nowNanos));
+        pieceHash, progress == Progress.STORED, allowsRelays, progress != null || isResumed);
   }
 
   /** Records that the peers may hold any piece from an interrupted transfer. */
@@ -105,16 +101,18 @@ public final class PieceRouter<P> {
   /** The origins of one piece that have not been tried. Not thread-safe. */
   public final class Search {
     private final int pieceHash;
-    private final Queue<String> untriedPeers;
+    private final boolean mayBeStoredByPeers;
+    private final Set<String> triedPeers = new HashSet<>();
     private boolean hasUntriedFiles;
     private final Set<String> triedRelays = new HashSet<>();
     private boolean allowsRelays;
 
-    private Search(int pieceHash, boolean isStored, boolean allowsRelays, List<String> peers) {
+    private Search(
+        int pieceHash, boolean isStored, boolean allowsRelays, boolean mayBeStoredByPeers) {
       this.pieceHash = pieceHash;
       this.allowsRelays = allowsRelays;
       hasUntriedFiles = isStored;
-      untriedPeers = new ArrayDeque<>(peers);
+      this.mayBeStoredByPeers = mayBeStoredByPeers;
     }
 
     /**
@@ -131,9 +129,15 @@ public final class PieceRouter<P> {
       if (allowsRelays) {
         return new Origin.Relay(relay.get(), relays.allowsForwarding(relay.get(), pieceHash));
       }
-      return untriedPeers.isEmpty()
-          ? new Origin.Source()
-          : new Origin.PeerFiles(untriedPeers.remove());
+      for (String peer :
+          mayBeStoredByPeers
+              ? relays.listPeers(nowNanos)
+              : relays.listPeersOfEarlierRoutes(nowNanos)) {
+        if (triedPeers.add(peer)) {
+          return new Origin.PeerFiles(peer);
+        }
+      }
+      return new Origin.Source();
     }
   }
 }

@@ -27,6 +27,8 @@ public final class RelayRouter {
   private final List<String> receivers;
   private final String self;
   private final LateRelay lateRelay;
+  private final long initialSequence;
+  private boolean hasMetFailure;
   private final Map<String, Long> failureNanos = new HashMap<>();
 
   /** {@code receivers} has the same order on each of them. */
@@ -34,6 +36,7 @@ public final class RelayRouter {
     this.receivers = List.copyOf(receivers);
     this.self = self;
     this.lateRelay = lateRelay;
+    initialSequence = lateRelay.getSequence();
   }
 
   /** Returns the receiver to ask for a piece, or empty if this one asks the source. */
@@ -59,9 +62,21 @@ public final class RelayRouter {
     return orderReceivers(0, nowNanos).stream().filter(peer -> !peer.equals(self)).toList();
   }
 
+  /**
+   * Returns the peers that may have received a piece from another relay than its present one. The
+   * late relay is left out, since it would delay every piece.
+   */
+  public synchronized List<String> listPeersOfEarlierRoutes(long nowNanos) {
+    String late = lateRelay.getVerdict(nowNanos).getLateRelay();
+    return hasMetFailure || lateRelay.getSequence() != initialSequence
+        ? listPeers(nowNanos).stream().filter(peer -> !peer.equals(late)).toList()
+        : List.of();
+  }
+
   /** Bypasses {@code receiver} for some time. */
   public synchronized void recordFailure(String receiver, long nowNanos) {
     failureNanos.put(receiver, nowNanos);
+    hasMetFailure = true;
   }
 
   /**
@@ -71,7 +86,11 @@ public final class RelayRouter {
    * @param sourceNanos see {@link SenderSelector#getSlowestResponseNanos}
    */
   public boolean abandonIfLate(String relay, long waitedNanos, long sourceNanos, long nowNanos) {
-    if (waitedNanos > MIN_LATE_NANOS + LATE_FACTOR * sourceNanos) {
+    if (waitedNanos <= MIN_LATE_NANOS + LATE_FACTOR * sourceNanos) {
+      return false;
+    }
+    // The late member fetches nothing from the source, and so cannot tell that it is the slow one.
+    if (!lateRelay.isLate(self, nowNanos)) {
       lateRelay.recordLateness(relay, nowNanos);
     }
     return lateRelay.isLate(relay, nowNanos);

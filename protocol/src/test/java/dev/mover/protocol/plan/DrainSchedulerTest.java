@@ -233,6 +233,17 @@ final class DrainSchedulerTest {
   }
 
   @Test
+  void resourcesThatWouldBeTheTailStartAlthoughSmallerOnesFillTheByteWindow() {
+    setConcurrency(256);
+    setCandidates(LongStream.range(40 * MIB, 40 * MIB + 100).toArray());
+    assertThat(beginMoves(DESTINATION)).hasSize(13);
+
+    setCandidates(LongStream.range(GIB, GIB + 10).toArray());
+
+    assertThat(beginMoves(DESTINATION)).hasSize(4);
+  }
+
+  @Test
   void largeMovesSpreadOverMoreDestinationsUntilPiecesWaitAtTheSource() {
     setConcurrency(256);
     setCandidates(LongStream.range(GIB, GIB + 500).toArray());

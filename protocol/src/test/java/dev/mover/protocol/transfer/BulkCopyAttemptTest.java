@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The leader is a, and c is the last to finish. */
 class BulkCopyAttemptTest {
@@ -34,12 +36,12 @@ class BulkCopyAttemptTest {
   }
 
   @Test
-  void graceOfALongCopyIsAnEighthOfItsTime() {
+  void memberOfALongCopyGetsAsLongAgain() {
     BulkCopyAttempt attempt = createAttempt();
     advanceTime(Duration.ofSeconds(80));
-    assertThat(finishMajority(attempt)).isEqualTo(Duration.ofSeconds(10));
+    assertThat(finishMajority(attempt)).isEqualTo(Duration.ofSeconds(80));
     assertThat(attempt.findOutcome(nowNanos)).isEmpty();
-    advanceTime(Duration.ofSeconds(10));
+    advanceTime(Duration.ofSeconds(80));
     assertThat(attempt.findOutcome(nowNanos))
         .hasValueSatisfying(
             outcome ->
@@ -54,6 +56,34 @@ class BulkCopyAttemptTest {
     }
     assertThat(runAttempt(Duration.ofMillis(10))).isEqualTo(SHORT_GRACE);
     assertThat(runAttempt(Duration.ofMillis(10))).isEqualTo(FULL_GRACE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, 50", "600, 80000"})
+  void memberWithLessThanHalfOfTheBytesGetsAShortGrace(long mebibytes, long expectedGraceMillis) {
+    BulkCopyAttempt attempt = createAttempt();
+    advanceTime(Duration.ofSeconds(80));
+    attempt.acceptProgress("c", createProgress(mebibytes).build(), nowNanos);
+    attempt.acceptProgress("a", createProgress(1_000).setFinished(true).build(), nowNanos);
+    attempt.acceptProgress("b", createProgress(1_000).setFinished(true).build(), nowNanos);
+
+    assertThat(Duration.ofNanos(attempt.getTimeoutNanos(nowNanos))).hasMillis(expectedGraceMillis);
+  }
+
+  @Test
+  void leaderHasASuccessorOnlyWhileAMajorityIsFarAhead() {
+    BulkCopyAttempt attempt = createAttempt();
+    attempt.acceptProgress("a", createProgress(10).build(), nowNanos);
+    attempt.acceptProgress("b", createProgress(100).build(), nowNanos);
+    attempt.acceptProgress("c", createProgress(110).build(), nowNanos);
+    assertThat(attempt.findSuccessor(nowNanos)).isEmpty();
+
+    advanceTime(Duration.ofSeconds(5));
+    assertThat(attempt.findSuccessor(nowNanos)).contains("c");
+
+    RestoreProgress failure = createProgress(100).setFinished(true).setFailure("full").build();
+    attempt.acceptProgress("b", failure, nowNanos);
+    assertThat(attempt.findSuccessor(nowNanos)).isEmpty();
   }
 
   @Test
@@ -89,6 +119,10 @@ class BulkCopyAttemptTest {
     attempt.acceptProgress("a", SUCCESS, nowNanos);
     attempt.acceptProgress("b", SUCCESS, nowNanos);
     return Duration.ofNanos(attempt.getTimeoutNanos(nowNanos));
+  }
+
+  private static RestoreProgress.Builder createProgress(long mebibytes) {
+    return RestoreProgress.newBuilder().setTransferredBytes(mebibytes << 20);
   }
 
   private BulkCopyAttempt createAttempt() {

@@ -52,6 +52,21 @@ class RelayRouterTest {
     assertThat(routerOfA.abandonIfLate("b", SECOND, 0, SECOND)).isTrue();
   }
 
+  @Test
+  void lateRelayBlamesNoOther() {
+    assertThat(routerOfA.abandonIfLate("c", SECOND, 0, 0)).isTrue();
+    verdictOfC.mergeVerdict(verdictOfA.getVerdict(0), 0);
+
+    assertThat(routerOfC.abandonIfLate("a", 5 * SECOND, 0, 5 * SECOND)).isFalse();
+    assertThat(verdictOfC.isLate("c", 5 * SECOND)).isTrue();
+  }
+
+  @Test
+  void verdictAbandonsNoRequestThatHasBarelyWaited() {
+    assertThat(routerOfA.abandonIfLate("c", SECOND, 0, 0)).isTrue();
+    assertThat(routerOfA.abandonIfLate("c", SECOND / 20, 0, 0)).isFalse();
+  }
+
   private static List<String> listRelays(RelayRouter router, long nowNanos) {
     return IntStream.range(0, RECEIVERS.size())
         .mapToObj(hash -> router.findRelay(hash, nowNanos).orElse("source"))

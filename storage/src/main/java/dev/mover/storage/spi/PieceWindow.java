@@ -20,12 +20,19 @@ import java.util.concurrent.atomic.AtomicReference;
  *
  * <p>The window grows after each piece that took less than the target time and shrinks after any
  * other, so it settles at the transfer's rate multiplied by that time. The target exceeds the round
- * trip. More pieces would only wait in the senders' queues.
+ * trip. More pieces would only wait in the senders' queues. Restores share a queue in proportion to
+ * their windows, so one with many pieces left, which may be a drain's tail, has a higher minimum.
  */
 public final class PieceWindow {
   private static final int MIN_SIZE = 2;
   private static final int INITIAL_SIZE = 4;
   private static final int MAX_SIZE = 128;
+  private static final int MAX_MIN_SIZE = 8;
+  private static final int REMAINING_PIECES_PER_SLOT = 32;
+
+  /** The window exceeds this only while pieces spend less time in queues than on their path. */
+  private static final int SHORT_PATH_SIZE = 32;
+
   private static final long MIN_TARGET_NANOS = Duration.ofMillis(100).toNanos();
 
   /** A restore that starts behind the queue of others takes that queue for the round trip. */
@@ -33,38 +40,50 @@ public final class PieceWindow {
 
   private int size = INITIAL_SIZE;
   private int runningCount;
+  private long remainingCount;
   private long minDurationNanos = MAX_TARGET_NANOS;
   private final Monitor monitor = new Monitor();
   private final Monitor.Guard hasCapacity = monitor.newGuard(() -> runningCount < size);
   private final Monitor.Guard isEmpty = monitor.newGuard(() -> runningCount == 0);
   private final AtomicReference<Throwable> firstFailure = new AtomicReference<>();
 
-  PieceWindow() {}
+  /** {@code pieceCount} may be an estimate. */
+  public PieceWindow(long pieceCount) {
+    remainingCount = pieceCount;
+  }
 
   /**
    * Runs {@code fetch} for each of {@code pieces}, and returns when none is running. They get their
    * memory in order, so a piece may wait for an earlier one. After a failure no further one starts.
    */
-  public static <T> void fetchAll(Iterator<T> pieces, ParallelTasks.Action<T> fetch)
-      throws IOException {
-    PieceWindow window = new PieceWindow();
+  public <T> void fetchAll(Iterator<T> pieces, ParallelTasks.Action<T> fetch) throws IOException {
     MemoryAccount account =
         MemoryBudget.PROCESS.getAccount(MemoryPool.TRANSFER_BUFFERS, RandomIds.generateId());
     try {
-      while (pieces.hasNext() && window.awaitCapacity()) {
+      while (pieces.hasNext() && awaitCapacity()) {
         T piece = pieces.next();
         MemoryReservation memory = account.reserve(SnapshotSource.PIECE_BYTES, Deadline.NONE);
-        window.beginPiece();
-        WorkerThreads.startTask(() -> window.runPiece(fetch, piece, memory));
+        beginPiece();
+        WorkerThreads.startTask(() -> runPiece(fetch, piece, memory));
       }
     } finally {
-      window.monitor.enterWhenUninterruptibly(window.isEmpty);
-      window.monitor.leave();
+      monitor.enterWhenUninterruptibly(isEmpty);
+      monitor.leave();
     }
-    Throwable failure = window.firstFailure.get();
+    Throwable failure = firstFailure.get();
     if (failure != null) {
       Throwables.throwIfUnchecked(failure);
       throw (IOException) failure;
+    }
+  }
+
+  /** Returns whether the round trip needs more pieces in flight than a short path ever gets. */
+  public boolean isPathLong() {
+    monitor.enter();
+    try {
+      return size > SHORT_PATH_SIZE * 3 / 2;
+    } finally {
+      monitor.leave();
     }
   }
 
@@ -83,7 +102,11 @@ public final class PieceWindow {
     runningCount--;
     minDurationNanos = Math.min(minDurationNanos, durationNanos);
     long targetNanos = Math.clamp(minDurationNanos * 3 / 2, MIN_TARGET_NANOS, MAX_TARGET_NANOS);
-    size = Math.clamp(size + (durationNanos < targetNanos ? 1 : -1), MIN_SIZE, MAX_SIZE);
+    boolean grows =
+        durationNanos < targetNanos
+            && (size < SHORT_PATH_SIZE || durationNanos < 2 * minDurationNanos);
+    int minSize = Math.clamp(--remainingCount / REMAINING_PIECES_PER_SLOT, MIN_SIZE, MAX_MIN_SIZE);
+    size = Math.clamp(size + (grows ? 1 : -1), minSize, MAX_SIZE);
     monitor.leave();
   }
 

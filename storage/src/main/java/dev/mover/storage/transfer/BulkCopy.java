@@ -23,12 +23,16 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Has every voter of the destination restore its replica from one snapshot, and passes their
  * progress to a {@link BulkCopyAttempt}.
  */
 final class BulkCopy {
+  private static final Logger LOG = LoggerFactory.getLogger(BulkCopy.class);
+
   private final NamespaceGroup group;
   private final InboundMove move;
   private final MemberLags lags;
@@ -98,10 +102,23 @@ final class BulkCopy {
       if (update != null && !update.getFinished()) {
         long sourceBytes = move.fetchSourceState().getSizeBytes();
         move.getConvergence().recordGrowth(sourceBytes, System.nanoTime());
+        attempt.findSuccessor(System.nanoTime()).ifPresent(this::handOverLeadership);
       }
       outcome = attempt.findOutcome(System.nanoTime());
     }
     return outcome.get();
+  }
+
+  private void handOverLeadership(String nodeId) {
+    if (!group.getStatus().leader() || !lags.tryBeginHandover(System.nanoTime())) {
+      return;
+    }
+    try {
+      group.getLog().transferLeadership(nodeId);
+      LOG.info("Node {} leads, because it receives copies over twice as fast", nodeId);
+    } catch (IOException e) {
+      LOG.info("Cannot let node {} lead: {}", nodeId, e.getMessage());
+    }
   }
 
   /** Also follows a member that is left out, to measure its lag. */

@@ -201,16 +201,13 @@ final class PieceRelay {
                 requestPiece(
                     peer,
                     createRequest(piece).setForbidsForwarding(!allowsForwarding).build(),
-                    waitedNanos ->
-                        router.abandonIfLate(
-                            peer,
-                            waitedNanos,
-                            senders.getSlowestResponseNanos(),
-                            System.nanoTime()));
+                    waitedNanos -> abandonIfLate(peer, waitedNanos));
             case Origin.PeerFiles(String peer) -> {
               onLastRelay.run();
               yield requestPiece(
-                  peer, createRequest(piece).setStoredOnly(true).build(), _ -> false);
+                  peer,
+                  createRequest(piece).setStoredOnly(true).build(),
+                  waitedNanos -> abandonIfLate(peer, waitedNanos));
             }
             case Origin.Source _ -> {
               onLastRelay.run();
@@ -219,6 +216,11 @@ final class PieceRelay {
           };
     }
     return content.get();
+  }
+
+  private boolean abandonIfLate(String peer, long waitedNanos) {
+    return router.abandonIfLate(
+        peer, waitedNanos, senders.getSlowestResponseNanos(), System.nanoTime());
   }
 
   private RelayPieceRequest.Builder createRequest(Piece piece) {

@@ -6,7 +6,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class PieceWindowTest {
-  private final PieceWindow window = new PieceWindow();
+  private PieceWindow window = new PieceWindow(0);
 
   @Test
   void windowSettlesWhereAPieceWaitsForTheTarget() {
@@ -27,6 +27,30 @@ class PieceWindowTest {
       completePiece(300);
     }
     assertThat(window.getSize()).isEqualTo(128);
+    assertThat(window.isPathLong()).isTrue();
+  }
+
+  @Test
+  void shortPathKeepsAtMostTwoChunksInFlight() {
+    for (int index = 0; index < 200; index++) {
+      completePiece(window.getSize() / 2);
+      assertThat(window.getSize()).isLessThanOrEqualTo(32);
+      assertThat(window.isPathLong()).isFalse();
+    }
+  }
+
+  @Test
+  void restoreWithManyPiecesLeftKeepsALargerShareOfALongQueue() {
+    window = new PieceWindow(1_000);
+    for (int index = 0; index < 500; index++) {
+      completePiece(900);
+    }
+    assertThat(window.getSize()).isEqualTo(8);
+
+    for (int index = 0; index < 450; index++) {
+      completePiece(900);
+    }
+    assertThat(window.getSize()).isEqualTo(2);
   }
 
   private void completePiece(long durationMillis) {

@@ -278,18 +278,14 @@ class PieceRelayTest {
     resumption.countDown();
     stalled.restorePieces(PIECES);
     assertComplete(receivers);
+    // The requests that each of the others had sent to the stalled relay may be repeated.
+    assertThat(countSentPieces()).isBetween(PIECE_COUNT, PIECE_COUNT + 2 * CONCURRENCY);
   }
 
   @Test
   void lateRelayGetsItsShareFromTheOthersWithoutASecondTransmission() throws IOException {
     startNodes(LARGE_HEAP_BYTES);
-    RelayVerdict verdict =
-        RelayVerdict.newBuilder()
-            .setSequence(1)
-            .setLateRelay(receivers.getFirst().server.getAddress())
-            .build();
-    receivers.forEach(
-        receiver -> receiver.relays.getLateRelay().mergeVerdict(verdict, System.nanoTime()));
+    setVerdict(1, receivers.getFirst().server.getAddress());
     AtomicInteger callCount = new AtomicInteger();
     receivers.getFirst().server.setCallGuard(_ -> callCount.incrementAndGet());
 
@@ -309,6 +305,27 @@ class PieceRelayTest {
     senders.getLast().isStalled = true;
     ParallelTasks.runAll(receivers, 3, receiver -> receiver.restorePieces(PIECES));
     assertComplete(receivers);
+    // A request that was cancelled before its answer costs no bytes.
+    assertThat(countSentPieces()).isBetween(PIECE_COUNT, PIECE_COUNT + 2 * CONCURRENCY);
+  }
+
+  @Test
+  void lateRelayThatRelaysAgainGetsItsBacklogFromThePeers() throws IOException {
+    startNodes(TINY_HEAP_BYTES);
+    Receiver late = receivers.getFirst();
+    setVerdict(1, late.server.getAddress());
+    ParallelTasks.runAll(receivers, 3, receiver -> receiver.restorePieces(PIECES.subList(0, 1)));
+    ParallelTasks.runAll(
+        receivers.subList(1, 3),
+        2,
+        receiver -> receiver.restorePieces(PIECES.subList(1, PIECE_COUNT)));
+    int sentCount = countSentPieces();
+
+    setVerdict(2, "");
+    late.restorePieces(PIECES.subList(1, PIECE_COUNT));
+
+    assertComplete(receivers);
+    assertThat(countSentPieces()).isEqualTo(sentCount);
   }
 
   @Test
@@ -407,6 +424,13 @@ class PieceRelayTest {
     limit = createLimit("exact", 1);
     ParallelTasks.runAll(receivers, 3, receiver -> receiver.restorePieces(PIECES));
     assertThat(chargedBytes).hasValue(countContentBytes());
+  }
+
+  private void setVerdict(long sequence, String lateAddress) {
+    RelayVerdict verdict =
+        RelayVerdict.newBuilder().setSequence(sequence).setLateRelay(lateAddress).build();
+    receivers.forEach(
+        receiver -> receiver.relays.getLateRelay().mergeVerdict(verdict, System.nanoTime()));
   }
 
   private static BandwidthLimit createLimit(String group, long bytesPerSecond) {

@@ -70,8 +70,8 @@ final class VolumeRestore {
 
   private void copyPass(SnapshotDelta delta) throws IOException {
     if (delta.getCoverage() == SnapshotDelta.Coverage.LISTED) {
-      PieceWindow.fetchAll(
-          new PieceRanges(delta.getWritten()), ranges -> fetchChunks(ranges, delta));
+      new PieceWindow(countWrittenChunks(delta) / PIECE_CHUNKS)
+          .fetchAll(new PieceRanges(delta.getWritten()), ranges -> fetchChunks(ranges, delta));
       return;
     }
     // Pieces are aligned, so that receivers that lack different groups still request equal ones.
@@ -79,16 +79,17 @@ final class VolumeRestore {
     if (!files.findSumPages().isEmpty()) {
       source.reportResumption(piece -> canSupply(piece, delta.getVersion(), groups));
     }
-    PieceWindow.fetchAll(
-        groups.stream().map(group -> group - group % PIECE_GROUPS).distinct().iterator(),
-        firstGroup ->
-            fetchChunks(
-                findDifferentChunks(
-                    IntStream.range(firstGroup, firstGroup + PIECE_GROUPS)
-                        .filter(groups::get)
-                        .boxed()
-                        .toList()),
-                delta));
+    new PieceWindow(groups.cardinality() / PIECE_GROUPS)
+        .fetchAll(
+            groups.stream().map(group -> group - group % PIECE_GROUPS).distinct().iterator(),
+            firstGroup ->
+                fetchChunks(
+                    findDifferentChunks(
+                        IntStream.range(firstGroup, firstGroup + PIECE_GROUPS)
+                            .filter(groups::get)
+                            .boxed()
+                            .toList()),
+                    delta));
   }
 
   /** The other groups were equal to the source's at {@code comparedVersion} or a later one. */
@@ -279,13 +280,16 @@ final class VolumeRestore {
   private static long countRemainingChunks(SnapshotDelta previous, SnapshotDelta delta) {
     return switch (delta.getCoverage()) {
       case CAPTURED -> 0;
-      case LISTED ->
-          delta.getWritten().getChunkCountsList().stream().mapToLong(Long::longValue).sum();
+      case LISTED -> countWrittenChunks(delta);
       case UNTRACKED, UNRECOGNIZED ->
           Math.min(
               delta.getAllocatedChunkCount(),
               delta.getWrittenChunkTotal() - previous.getWrittenChunkTotal());
     };
+  }
+
+  private static long countWrittenChunks(SnapshotDelta delta) {
+    return delta.getWritten().getChunkCountsList().stream().mapToLong(Long::longValue).sum();
   }
 
   private static byte[] readPage(DataInputStream response) throws IOException {

@@ -10,6 +10,7 @@ import dev.mover.git.wire.GitRequests;
 import dev.mover.git.wire.PacketLines;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.ReadFallback;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -140,7 +141,7 @@ final class DamagedFetchTest extends RepositoryFixture {
     repository.fallback =
         (_, request, response) -> {
           peerOperations.add(ReadHeader.parseDelimitedFrom(request.newInput()).getOperation());
-          peer.read(request.newInput(), response);
+          peer.read(request.newInput(), response, ReadFallback.NONE);
         };
   }
 

@@ -7,7 +7,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.mover.git.wire.GitRequests;
 import dev.mover.runtime.file.FileTree;
-import dev.mover.storage.spi.BufferingCopyStore;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
@@ -233,7 +232,10 @@ class DivergenceTest extends RepositoryFixture {
   }
 
   private CopyStore renameStore(Path directory) throws IOException {
-    return ((BufferingCopyStore) repository.store)
+    return repository
+        .store
+        .findWriteBuffer()
+        .orElseThrow()
         .reopenAfterRename(Files.move(repository.directory, directory));
   }
 

@@ -13,6 +13,7 @@ import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.runtime.time.Deadline;
+import dev.mover.storage.spi.ReadFallback;
 import dev.mover.storage.spi.ResourceAccess.RequestBody;
 import dev.mover.storage.spi.RetryableException;
 import java.io.ByteArrayOutputStream;
@@ -129,7 +130,10 @@ class FetchMemoryTest {
     budget.addUsage(MemoryPool.FETCH_REQUESTS, poolBytes);
     try {
       ByteArrayOutputStream client = new ByteArrayOutputStream();
-      assertThatThrownBy(() -> repository.store.read(TestRepository.openBody(request), client))
+      assertThatThrownBy(
+              () ->
+                  repository.store.read(
+                      TestRepository.openBody(request), client, ReadFallback.NONE))
           .isInstanceOf(RetryableException.class);
       assertThat(client.size()).isZero();
       assertThat(
@@ -207,7 +211,10 @@ class FetchMemoryTest {
     long poolBytes = budget.getMaxBytes(MemoryPool.RESPONSE_OBJECTS);
     budget.addUsage(MemoryPool.RESPONSE_OBJECTS, poolBytes);
     try {
-      assertThatThrownBy(() -> repository.store.read(TestRepository.openBody(request), client))
+      assertThatThrownBy(
+              () ->
+                  repository.store.read(
+                      TestRepository.openBody(request), client, ReadFallback.NONE))
           .hasStackTraceContaining("disconnected");
     } finally {
       budget.addUsage(MemoryPool.RESPONSE_OBJECTS, -poolBytes);
@@ -242,7 +249,8 @@ class FetchMemoryTest {
           public synchronized void write(byte[] source, int offset, int length) {
             usages.add(budget.getUsedBytes(pool));
           }
-        });
+        },
+        ReadFallback.NONE);
     return Collections.max(usages);
   }
 

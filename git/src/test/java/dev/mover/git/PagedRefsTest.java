@@ -8,6 +8,7 @@ import com.google.common.io.MoreFiles;
 import dev.mover.git.wire.GitRequests;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.ReadFallback;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -142,7 +143,9 @@ class PagedRefsTest extends RepositoryFixture {
           }
         };
     repository.store.read(
-        TestRepository.openBody(GitRequests.encodeReceivePackAdvertisement()), response);
+        TestRepository.openBody(GitRequests.encodeReceivePackAdvertisement()),
+        response,
+        ReadFallback.NONE);
     assertThat(extractLines(response)).isEqualTo(expectedLines);
     assertRefs(repository.store);
     assertThat(countOpenRefFiles()).isOne();
@@ -176,7 +179,10 @@ class PagedRefsTest extends RepositoryFixture {
 
   private void assertRefs(CopyStore store) throws IOException {
     ByteArrayOutputStream response = new ByteArrayOutputStream();
-    store.read(TestRepository.openBody(GitRequests.encodeReceivePackAdvertisement()), response);
+    store.read(
+        TestRepository.openBody(GitRequests.encodeReceivePackAdvertisement()),
+        response,
+        ReadFallback.NONE);
     assertThat(extractLines(response)).isEqualTo(formatExpectedLines());
   }
 

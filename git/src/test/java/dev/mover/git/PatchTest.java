@@ -9,7 +9,6 @@ import com.google.common.primitives.Bytes;
 import dev.mover.protocol.Change;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.storage.spi.CorruptCopyException;
-import dev.mover.storage.spi.RebuildableCopyStore;
 import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SnapshotSource;
 import java.io.IOException;
@@ -504,8 +503,8 @@ class PatchTest extends RepositoryFixture {
     for (TestRepository replica : List.of(repository, peers.getFirst(), peers.getLast())) {
       replica.restartStore();
     }
-    ((RebuildableCopyStore) repository.store)
-        .rebuildDamagedFiles(openSources(), new SavedDataTarget(getSavedDirectory(), _ -> {}));
+    repository.store.reconstructFiles(
+        openSources(), new SavedDataTarget(getSavedDirectory(), _ -> {}));
   }
 
   private Path getSavedDirectory() {
@@ -513,7 +512,8 @@ class PatchTest extends RepositoryFixture {
   }
 
   private void patchFromPeers() throws IOException {
-    repository.store.patchDamage(openSources());
+    repository.store.patchDamage(
+        openSources(), new SavedDataTarget(temporaryDirectory.resolve("saved"), _ -> {}));
   }
 
   private List<SnapshotSource> openSources() throws IOException {

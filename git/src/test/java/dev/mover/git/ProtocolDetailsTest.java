@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mover.git.wire.GitRequests;
 import dev.mover.storage.spi.InvalidRequestException;
+import dev.mover.storage.spi.ProgressListener;
 import java.io.IOException;
 import java.nio.file.Files;
 import org.junit.jupiter.api.BeforeEach;
@@ -71,7 +72,8 @@ final class ProtocolDetailsTest extends RepositoryFixture {
         .store
         .prepareWrite(
             TestRepository.openBody(GitRequests.encodeSetHead(TestRepository.USER, branch, false)),
-            repository)
+            repository,
+            ProgressListener.NONE)
         .close();
   }
 

@@ -26,6 +26,7 @@ import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.PreparedWrite;
+import dev.mover.storage.spi.ProgressListener;
 import dev.mover.storage.spi.ReadFallback;
 import dev.mover.storage.spi.ResourceAccess.RequestBody;
 import dev.mover.storage.spi.WriteDecision;
@@ -90,7 +91,7 @@ final class TestRepository implements PayloadFiles, AutoCloseable {
   }
 
   PreparedWrite prepareWrite(RequestBody body) throws IOException {
-    PreparedWrite write = store.prepareWrite(openBody(body), this);
+    PreparedWrite write = store.prepareWrite(openBody(body), this, ProgressListener.NONE);
     write.setContext(FeatureLevel.CURRENT, ImportCondition.getDefaultInstance());
     return write;
   }
@@ -110,7 +111,7 @@ final class TestRepository implements PayloadFiles, AutoCloseable {
 
   byte[] readResponse(RequestBody body) throws IOException {
     ByteArrayOutputStream response = new ByteArrayOutputStream();
-    store.read(openBody(body), response);
+    store.read(openBody(body), response, ReadFallback.NONE);
     return response.toByteArray();
   }
 
@@ -210,13 +211,16 @@ final class TestRepository implements PayloadFiles, AutoCloseable {
       OutputStream response = exchange.getResponseBody();
       if (push && advertisement) {
         store.read(
-            openBody(GitRequests.encodeReceivePackAdvertisement(author.getIsAdmin())), response);
+            openBody(GitRequests.encodeReceivePackAdvertisement(author.getIsAdmin())),
+            response,
+            ReadFallback.NONE);
       } else if (push) {
         servePush(request, response);
       } else if (advertisement) {
         store.read(
             openBody(GitRequests.encodeUploadPackAdvertisement(version, author.getIsAdmin())),
-            response);
+            response,
+            ReadFallback.NONE);
       } else {
         serveUploadPack(version, request, response);
       }

@@ -5,7 +5,7 @@ import dev.mover.git.proto.SnapshotHeader;
 import dev.mover.git.proto.SnapshotRequest;
 import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CopyStore;
-import dev.mover.storage.spi.SnapshotSource;
+import dev.mover.storage.spi.DirectSnapshotSource;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** A snapshot in the same process, which counts requests and can fail or alter responses. */
-final class TestSource implements SnapshotSource {
+final class TestSource extends DirectSnapshotSource {
   private final CopySnapshot snapshot;
   int requestCount;
   int walkCount;

@@ -10,7 +10,6 @@ import com.google.protobuf.ByteString;
 import dev.mover.git.proto.Manifest;
 import dev.mover.git.proto.RepositoryChange;
 import dev.mover.protocol.Change;
-import dev.mover.storage.spi.BufferingCopyStore;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
@@ -124,7 +123,7 @@ class WalkResultsTest extends RepositoryFixture {
 
   private static void verifyAfterRename(CopyStore store, Path directory) throws IOException {
     Path renamed = Files.move(directory, directory.resolveSibling("renamed"));
-    CopyStore reopened = ((BufferingCopyStore) store).reopenAfterRename(renamed);
+    CopyStore reopened = store.findWriteBuffer().orElseThrow().reopenAfterRename(renamed);
     assertThatNoException().isThrownBy(() -> reopened.verify(true));
   }
 

@@ -20,6 +20,7 @@ import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.runtime.time.Conditions;
 import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.InvalidRequestException;
+import dev.mover.storage.spi.ReadFallback;
 import dev.mover.storage.spi.ResourceAccess.RequestBody;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -122,7 +123,8 @@ class WorkingMemoryTest {
         readers.add(
             executor.submit(
                 () -> {
-                  repository.store.read(TestRepository.openBody(encodeFetch(tip)), stallingClient);
+                  repository.store.read(
+                      TestRepository.openBody(encodeFetch(tip)), stallingClient, ReadFallback.NONE);
                   return null;
                 }));
       }

@@ -32,19 +32,20 @@ public interface ReplicatedLog<R> extends Closeable {
   R proposeDeferrable(ByteString command) throws IOException;
 
   /**
-   * Like {@link #proposeDeferrable}, for a command whose data only the nodes {@code holderIds}
+   * Like {@link #proposeDeferrable}, for a command whose data only the nodes {@code storingNodeIds}
    * have. It waits while a voter is being removed, and is refused if a holder is no longer a voter.
    */
-  R proposeHeldBy(Collection<String> holderIds, ByteString command) throws IOException;
+  R proposeStoredOn(Collection<String> storingNodeIds, ByteString command) throws IOException;
 
   /**
    * Proposes {@code commands} in order and returns their results. They share entries, but are not
    * atomic: after a failure, any prefix of them may have been applied.
    *
-   * @param holderIds as in {@link #proposeHeldBy}, or empty if all data is in the commands
+   * @param storingNodeIds as in {@link #proposeStoredOn}, or empty if all data is in the commands
    * @param isDeferrable as in {@link #proposeDeferrable}
    */
-  List<R> proposeAll(Collection<String> holderIds, List<ByteString> commands, boolean isDeferrable)
+  List<R> proposeAll(
+      Collection<String> storingNodeIds, List<ByteString> commands, boolean isDeferrable)
       throws IOException;
 
   /**

@@ -245,7 +245,7 @@ class MembershipTest {
                           () ->
                               leader
                                   .getLog()
-                                  .proposeHeldBy(
+                                  .proposeStoredOn(
                                       List.of(leader.id, old.id), ByteString.copyFromUtf8("late")))
                       .hasMessageContaining("the voters are now"));
       int checksBeforeFetch = checkCount.get() + 2;
@@ -324,7 +324,7 @@ class MembershipTest {
       group.addSpare(old.id);
       group.waitUntil("the leader holds back commands", () -> checkCount.get() > 2);
 
-      leader.getLog().proposeHeldBy(List.of(leader.id, old.id), ByteString.copyFromUtf8("late"));
+      leader.getLog().proposeStoredOn(List.of(leader.id, old.id), ByteString.copyFromUtf8("late"));
 
       assertThat(leader.getState().getNames()).containsExactly("late");
     }
@@ -433,7 +433,7 @@ class MembershipTest {
                     () ->
                         leader
                             .getLog()
-                            .proposeHeldBy(
+                            .proposeStoredOn(
                                 List.of(leader.id, old.id), ByteString.copyFromUtf8("late")))
                 .hasMessageFindingMatch("the voters are now|a membership change waits for a member")
                 .actual()

@@ -10,6 +10,8 @@ import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.PreparedWrite;
+import dev.mover.storage.spi.ProgressListener;
+import dev.mover.storage.spi.ReadFallback;
 import dev.mover.storage.spi.ResourceAccess;
 import dev.mover.storage.spi.WriteDecision;
 import dev.mover.volume.store.VolumeResourceStore;
@@ -83,7 +85,7 @@ public final class TestVolume implements Closeable {
   }
 
   public PreparedWrite prepareWrite(byte[] body) throws IOException {
-    return store.prepareWrite(new ByteArrayInputStream(body), null);
+    return store.prepareWrite(new ByteArrayInputStream(body), null, ProgressListener.NONE);
   }
 
   public synchronized List<Change> commitWrites(List<PreparedWrite> prepared) throws IOException {
@@ -121,7 +123,8 @@ public final class TestVolume implements Closeable {
 
   public byte[] serveRead(ResourceAccess.RequestBody request) throws IOException {
     return encodeBody(
-        response -> store.read(new ByteArrayInputStream(encodeBody(request)), response));
+        response ->
+            store.read(new ByteArrayInputStream(encodeBody(request)), response, ReadFallback.NONE));
   }
 
   @Override

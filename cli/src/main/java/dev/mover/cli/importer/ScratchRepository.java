@@ -21,6 +21,7 @@ import dev.mover.runtime.file.DurableFiles;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.PreparedWrite;
+import dev.mover.storage.spi.ProgressListener;
 import dev.mover.storage.spi.ResourceAccess.RequestBody;
 import dev.mover.storage.spi.WriteDecision;
 import java.io.BufferedInputStream;
@@ -102,7 +103,7 @@ final class ScratchRepository implements PushTarget, PayloadFiles, Closeable {
 
   private ByteString applyWrite(Path requestFile) throws IOException {
     try (InputStream input = Files.newInputStream(requestFile);
-        PreparedWrite write = store.prepareWrite(input, this)) {
+        PreparedWrite write = store.prepareWrite(input, this, ProgressListener.NONE)) {
       WriteDecision decision = store.decideWrites(List.of(write)).getFirst();
       store.apply(
           Change.newBuilder()

@@ -141,8 +141,10 @@ final class Flusher {
     }
   }
 
-  /** Replaces the damaged packs with one from {@link PackRebuilder}, if no object is missing. */
-  void rebuildPacks(List<SnapshotSource> peers, SavedDataTarget target) throws IOException {
+  /**
+   * Replaces the damaged packs with one from {@link PackReconstructor}, if no object is missing.
+   */
+  void reconstructPacks(List<SnapshotSource> peers, SavedDataTarget target) throws IOException {
     mergeLock.lock();
     try {
       replaceDamagedPacks(peers, target);
@@ -157,17 +159,17 @@ final class Flusher {
     List<StoredPack> localPacks = flushed.packs();
     try (AppliedState.View view = applied.openView();
         UnindexedPacks unindexed = new UnindexedPacks(packs, target.spaceCheck())) {
-      PackRebuilder rebuilder = new PackRebuilder(packs, localPacks, peers);
-      List<StoredPack> damaged = rebuilder.getDamagedPacks();
+      PackReconstructor reconstructor = new PackReconstructor(packs, localPacks, peers);
+      List<StoredPack> damaged = reconstructor.getDamagedPacks();
       if (damaged.isEmpty()) {
         return;
       }
       target.spaceCheck().checkSpace(damaged.stream().mapToLong(StoredPack::getSizeBytes).sum());
       PackMerge merge;
       try {
-        merge = writeRebuiltPack(rebuilder, view.state(), unindexed, target);
+        merge = writeReconstructedPack(reconstructor, view.state(), unindexed, target);
       } catch (CorruptCopyException e) {
-        rebuilder.copyUnindexedPacks(unindexed);
+        reconstructor.copyUnindexedPacks(unindexed);
         if (unindexed.getCopies().isEmpty()) {
           throw e;
         }
@@ -175,27 +177,30 @@ final class Flusher {
         target
             .spaceCheck()
             .checkSpace(localPacks.stream().mapToLong(StoredPack::getSizeBytes).sum());
-        merge = writeRebuiltPack(rebuilder, view.state(), unindexed, target);
+        merge = writeReconstructedPack(reconstructor, view.state(), unindexed, target);
       }
       commitMerge(merge);
-      LOG.warn("Rebuilt {} packs, and saved their files in {}", damaged.size(), target.directory());
+      LOG.warn(
+          "Reconstructed {} packs, and saved their files in {}",
+          damaged.size(),
+          target.directory());
     }
   }
 
   /** Leaves no file of the new pack if it throws. */
-  private PackMerge writeRebuiltPack(
-      PackRebuilder rebuilder,
+  private PackMerge writeReconstructedPack(
+      PackReconstructor reconstructor,
       RepositoryState state,
       UnindexedPacks unindexed,
       SavedDataTarget target)
       throws IOException {
     String packId = RandomIds.generateId();
     try {
-      StoredPack pack = rebuilder.writePack(packId, state, unindexed.getCopies(), account);
+      StoredPack pack = reconstructor.writePack(packId, state, unindexed.getCopies(), account);
       PackMerge merge =
-          new PackMerge(List.of(pack), rebuilder.getDamagedPacks(), 0, /* isProven= */ false);
+          new PackMerge(List.of(pack), reconstructor.getDamagedPacks(), 0, /* isProven= */ false);
       checkConnectivity(merge);
-      rebuilder.saveDamagedPacks(target.directory());
+      reconstructor.saveDamagedPacks(target.directory());
       return merge;
     } catch (IOException | RuntimeException e) {
       packs.deletePack(packs.openPack(PackRecord.newBuilder().setId(packId).build()));

@@ -16,19 +16,19 @@ import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.runtime.memory.MemoryReservation;
-import dev.mover.storage.spi.BufferingCopyStore;
 import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.FlushException;
+import dev.mover.storage.spi.OverlayReader;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.ProgressListener;
 import dev.mover.storage.spi.ReadFallback;
-import dev.mover.storage.spi.RebuildableCopyStore;
 import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SnapshotSource;
 import dev.mover.storage.spi.VersionedDigest;
+import dev.mover.storage.spi.WriteBuffer;
 import dev.mover.storage.spi.WriteDecision;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -44,7 +44,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One open replica of a repository. */
-final class GitCopyStore implements BufferingCopyStore, RebuildableCopyStore {
+final class GitCopyStore implements CopyStore {
   private static final Logger LOG = LoggerFactory.getLogger(GitCopyStore.class);
 
   private static final int OVERHEAD_BYTES = 4 << 10;
@@ -121,11 +121,6 @@ final class GitCopyStore implements BufferingCopyStore, RebuildableCopyStore {
   }
 
   @Override
-  public PreparedWrite prepareWrite(InputStream body, PayloadFiles payloads) throws IOException {
-    return prepareWrite(body, payloads, ProgressListener.NONE);
-  }
-
-  @Override
   public PreparedWrite prepareWrite(
       InputStream body, PayloadFiles payloads, ProgressListener listener) throws IOException {
     try (AppliedState.View view = openView()) {
@@ -147,11 +142,6 @@ final class GitCopyStore implements BufferingCopyStore, RebuildableCopyStore {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
-  }
-
-  @Override
-  public void read(InputStream request, OutputStream response) throws IOException {
-    read(request, response, ReadFallback.NONE);
   }
 
   @Override
@@ -179,16 +169,16 @@ final class GitCopyStore implements BufferingCopyStore, RebuildableCopyStore {
   }
 
   @Override
-  public void patchDamage(List<SnapshotSource> peers) throws IOException {
+  public void patchDamage(List<SnapshotSource> peers, SavedDataTarget target) throws IOException {
     flusher.patchPacks(peers);
   }
 
   @Override
-  public void rebuildDamagedFiles(List<SnapshotSource> peers, SavedDataTarget target)
+  public void reconstructFiles(List<SnapshotSource> peers, SavedDataTarget target)
       throws IOException {
     checkIntact();
     try {
-      flusher.rebuildPacks(peers, target);
+      flusher.reconstructPacks(peers, target);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
@@ -219,8 +209,8 @@ final class GitCopyStore implements BufferingCopyStore, RebuildableCopyStore {
   }
 
   @Override
-  public void restoreConfiguration(SavedDataTarget target) throws IOException {
-    RepositoryFiles.restoreConfig(directory, target.directory());
+  public void repairConfiguration(SavedDataTarget target) throws IOException {
+    RepositoryFiles.repairConfig(directory, target.directory());
   }
 
   @Override
@@ -282,7 +272,11 @@ final class GitCopyStore implements BufferingCopyStore, RebuildableCopyStore {
   }
 
   @Override
-  public CopyStore reopenAfterRename(Path directory) throws IOException {
+  public Optional<WriteBuffer> findWriteBuffer() {
+    return Optional.of(this::reopenAfterRename);
+  }
+
+  private CopyStore reopenAfterRename(Path directory) throws IOException {
     RepositoryState flushed = flusher.getFlushedState();
     Manifest manifest = flushed.toManifest();
     RepositoryFiles files = new RepositoryFiles(directory);
@@ -301,6 +295,24 @@ final class GitCopyStore implements BufferingCopyStore, RebuildableCopyStore {
   @Override
   public boolean keepsReadsAfterClose() {
     return true;
+  }
+
+  @Override
+  public Optional<OverlayReader> findOverlayReader() {
+    return Optional.empty();
+  }
+
+  @Override
+  public void discardOverwrittenData(long maxVersion) {}
+
+  @Override
+  public boolean needsSyncToApply() {
+    return false;
+  }
+
+  @Override
+  public boolean needsRedo() {
+    return false;
   }
 
   /** Opens the files that current readers may still need. */

@@ -6,6 +6,7 @@ import dev.mover.git.proto.Manifest;
 import dev.mover.git.proto.Policy;
 import dev.mover.git.proto.SnapshotRequest;
 import dev.mover.git.refs.RefTable;
+import dev.mover.protocol.Change;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.runtime.file.DurableFiles;
@@ -24,6 +25,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Stores each replica of a repository as a bare repository. See docs/repositories.md. */
 public final class GitResourceStore implements ResourceStore {
@@ -155,6 +157,23 @@ public final class GitResourceStore implements ResourceStore {
   public List<Path> upgradeReplica(Path directory) throws IOException {
     PackDirectory packs = new PackDirectory(directory);
     return packs.markAllKept() ? List.of(packs.getDirectory()) : List.of();
+  }
+
+  @Override
+  public void rollBackRestore(Path directory, ResourceSpec spec, long minimumVersion) {}
+
+  @Override
+  public void saveModifiedData(
+      Path directory,
+      ResourceSpec spec,
+      boolean isCorrupt,
+      List<Change> uncommittedChanges,
+      @Nullable SnapshotSource source,
+      SavedDataTarget target) {}
+
+  @Override
+  public long fetchSizeBytes(SnapshotSource source) {
+    return 0;
   }
 
   @Override

@@ -3,7 +3,7 @@ package dev.mover.git.store;
 import com.google.common.collect.Lists;
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
-import dev.mover.git.pack.receive.IndexRebuilder;
+import dev.mover.git.pack.receive.IndexReconstructor;
 import dev.mover.git.pack.verify.EntryPatcher;
 import dev.mover.git.store.ChunkedFile.Chunk;
 import dev.mover.runtime.file.DurableFiles;
@@ -56,11 +56,12 @@ final class PackPatcher {
       }
     }
     isModified |= isDataDamaged && patchEntries(packs.openPack(pack.record()));
-    return (!damagedIndexChunks.isEmpty() && rebuildIndex(pack, damagedIndexChunks)) || isModified;
+    return (!damagedIndexChunks.isEmpty() && reconstructIndex(pack, damagedIndexChunks))
+        || isModified;
   }
 
   /** Returns whether a chunk was written. Members that merged differently have no equal index. */
-  private boolean rebuildIndex(StoredPack pack, List<Chunk> damagedChunks) throws IOException {
+  private boolean reconstructIndex(StoredPack pack, List<Chunk> damagedChunks) throws IOException {
     ChunkedFile data = pack.getFiles().getFirst();
     for (Chunk chunk : data.getChunks()) {
       if (!PackFile.isStored(packs.getPath(data), chunk)) {
@@ -69,10 +70,10 @@ final class PackPatcher {
     }
     ByteString.Output output = ByteString.newOutput();
     try {
-      IndexRebuilder.writeIndex(
+      IndexReconstructor.writeIndex(
           packs.getPath(data), data.getSizeBytes(), pack.record().getObjectCount(), output);
     } catch (IOException e) {
-      LOG.warn("Cannot rebuild the index of {}: {}", packs.getPath(data), e.toString());
+      LOG.warn("Cannot reconstruct the index of {}: {}", packs.getPath(data), e.toString());
       return false;
     }
     ByteString index = output.toByteString();

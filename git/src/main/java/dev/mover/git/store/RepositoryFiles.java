@@ -91,7 +91,7 @@ final class RepositoryFiles {
   }
 
   /** Replaces a config that has other lines, after linking it into {@code savedDirectory}. */
-  static void restoreConfig(Path directory, Path savedDirectory) throws IOException {
+  static void repairConfig(Path directory, Path savedDirectory) throws IOException {
     Path file = directory.resolve("config");
     BasicFileAttributes attributes =
         DurableFiles.findAttributes(file, LinkOption.NOFOLLOW_LINKS).orElse(null);

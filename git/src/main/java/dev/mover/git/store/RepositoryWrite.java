@@ -181,4 +181,9 @@ final class RepositoryWrite implements PreparedWrite {
                     RepositoryState.selectFormatVersion(RepositoryState.hasMetadata(change)))
                 .build());
   }
+
+  @Override
+  public boolean needsSpace() {
+    return true;
+  }
 }

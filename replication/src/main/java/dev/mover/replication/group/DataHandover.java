@@ -65,17 +65,17 @@ final class DataHandover {
     this.context = context;
   }
 
-  <R> R proposeHeldBy(Collection<String> holderIds, Commit<R> proposal) throws IOException {
+  <R> R proposeStoredOn(Collection<String> storingNodeIds, Commit<R> proposal) throws IOException {
     barrier.readLock().lock();
     try {
       List<String> voterIds =
           context.store().getLatestMembership().getVotersList().stream()
               .map(Member::getNodeId)
               .toList();
-      if (!voterIds.containsAll(holderIds)) {
+      if (!voterIds.containsAll(storingNodeIds)) {
         throw new RpcException(
             Status.UNAVAILABLE,
-            "the data is on %s, but the voters are now %s".formatted(holderIds, voterIds));
+            "the data is on %s, but the voters are now %s".formatted(storingNodeIds, voterIds));
       }
       if (System.nanoTime() - refusalDeadlineNanos < 0) {
         throw new RpcException(

@@ -142,17 +142,18 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
   }
 
   @Override
-  public R proposeHeldBy(Collection<String> holderIds, ByteString command) throws IOException {
-    return handover.proposeHeldBy(holderIds, () -> proposeDeferrable(command));
+  public R proposeStoredOn(Collection<String> storingNodeIds, ByteString command)
+      throws IOException {
+    return handover.proposeStoredOn(storingNodeIds, () -> proposeDeferrable(command));
   }
 
   @Override
   public List<R> proposeAll(
-      Collection<String> holderIds, List<ByteString> commands, boolean isDeferrable)
+      Collection<String> storingNodeIds, List<ByteString> commands, boolean isDeferrable)
       throws IOException {
-    return holderIds.isEmpty()
+    return storingNodeIds.isEmpty()
         ? commitCommands(commands, !isDeferrable)
-        : handover.proposeHeldBy(holderIds, () -> commitCommands(commands, !isDeferrable));
+        : handover.proposeStoredOn(storingNodeIds, () -> commitCommands(commands, !isDeferrable));
   }
 
   private R commitCommand(ByteString command, boolean urgent) throws IOException {

@@ -103,17 +103,17 @@ public final class NamespaceGroup {
   public List<CommandResult> proposeAll(List<NamespaceCommand.Builder> commands)
       throws IOException {
     List<ByteString> encoded = new ArrayList<>(commands.size());
-    Set<String> holderIds = new HashSet<>();
+    Set<String> storingNodeIds = new HashSet<>();
     boolean isAwaited = false;
     for (NamespaceCommand.Builder command : commands) {
       reachFailpoint("storage.beforePropose.", command);
       encoded.add(command.setTimeMillis(System.currentTimeMillis()).build().toByteString());
-      holderIds.addAll(command.getVerify().getMembersList());
+      storingNodeIds.addAll(command.getVerify().getMembersList());
       // A bulk copy or an inspection waits for every member to apply the entry before it.
       isAwaited |= command.hasStage() || command.hasRestage() || command.hasQuarantine();
     }
     List<CommandResult> results =
-        getLog().proposeAll(holderIds, encoded, /* isDeferrable= */ !isAwaited);
+        getLog().proposeAll(storingNodeIds, encoded, /* isDeferrable= */ !isAwaited);
     for (NamespaceCommand.Builder command : commands) {
       reachFailpoint("storage.afterCommit.", command);
     }

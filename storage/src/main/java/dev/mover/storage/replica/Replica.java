@@ -10,7 +10,6 @@ import dev.mover.protocol.replica.ReplicaFault;
 import dev.mover.protocol.replica.ReplicaState;
 import dev.mover.runtime.concurrent.WorkerThreads;
 import dev.mover.runtime.failure.Failpoints;
-import dev.mover.storage.spi.BufferingCopyStore;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.DivergedReplica;
@@ -324,7 +323,7 @@ public final class Replica {
   /** Returns false if applied changes are known to leave the heap without a flush. */
   public boolean mayBufferChanges() {
     CopyStore store = files.findOpenStore();
-    return store == null || store instanceof BufferingCopyStore;
+    return store == null || store.findWriteBuffer().isPresent();
   }
 
   /** Returns whether the files can be verified as an old copy without a flush. */

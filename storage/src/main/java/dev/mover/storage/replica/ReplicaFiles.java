@@ -15,7 +15,6 @@ import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.failure.Fatal;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.file.FullDisk;
-import dev.mover.storage.spi.BufferingCopyStore;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.DivergedReplica;
@@ -24,6 +23,7 @@ import dev.mover.storage.spi.ResourceStore;
 import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SavedReplicas;
 import dev.mover.storage.spi.SnapshotSource;
+import dev.mover.storage.spi.WriteBuffer;
 import java.io.IOException;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -111,8 +111,8 @@ final class ReplicaFiles {
   void checkSpaceForChange(CopyStore openStore, Change change) throws ReplicaUnavailableException {
     boolean isAllowedOnFullDisk =
         change.getPayloadsCount() == 0
-            ? change.getBody().isEmpty() || openStore instanceof BufferingCopyStore
-            : openStore instanceof BufferingCopyStore
+            ? change.getBody().isEmpty() || hasWriteBuffer(openStore)
+            : hasWriteBuffer(openStore)
                 && context.diskSpace().hasSpaceForMetadata(MIN_LINK_SPACE_BYTES);
     if (!isAllowedOnFullDisk) {
       checkDiskSpace();
@@ -125,8 +125,7 @@ final class ReplicaFiles {
    */
   boolean hasSpaceToMoveOut(CopyStore openStore, Supplier<List<Change>> unappliedChanges) {
     CopyRecord record = replica.getRecord();
-    if (openStore instanceof BufferingCopyStore
-        || (record.getPinEpoch() == 0 && !record.hasSuccessor())) {
+    if (hasWriteBuffer(openStore) || (record.getPinEpoch() == 0 && !record.hasSuccessor())) {
       return false;
     }
     long sizeBytes = unappliedChanges.get().stream().mapToLong(Change::getSerializedSize).sum();
@@ -141,7 +140,7 @@ final class ReplicaFiles {
    * needs that flush before it deletes an old copy, which frees space.
    */
   private void checkSpaceForFlush(CopyStore openStore) throws ReplicaUnavailableException {
-    if (openStore instanceof BufferingCopyStore
+    if (hasWriteBuffer(openStore)
         || !replica.getRecord().hasSuccessor()
         || !context.diskSpace().hasSpaceForMetadata(MIN_STATE_FILE_SPACE_BYTES)) {
       checkDiskSpace();
@@ -380,13 +379,13 @@ final class ReplicaFiles {
 
   /** Returns whether the open store can be renamed and verified with its changes unflushed. */
   boolean canDeferFlush() {
-    return store instanceof BufferingCopyStore
+    return hasWriteBuffer(store)
         && replica.getFlushedVersion() >= 0
         && replica.getFault().isEmpty();
   }
 
   void closeUnbufferedStore() {
-    if (!(store instanceof BufferingCopyStore)) {
+    if (!hasWriteBuffer(store)) {
       closeStore();
     }
   }
@@ -417,7 +416,8 @@ final class ReplicaFiles {
     if (record.getState() == CopyState.DELETED) {
       context.incompleteMarkers().removeMarker(record.getId());
     }
-    if (store instanceof BufferingCopyStore previous) {
+    WriteBuffer previous = store == null ? null : store.findWriteBuffer().orElse(null);
+    if (previous != null) {
       try {
         store = previous.reopenAfterRename(expectedPath);
       } catch (IOException | RuntimeException e) {
@@ -521,6 +521,10 @@ final class ReplicaFiles {
     CopyRecord record = replica.getRecord();
     return (record.getState() == CopyState.STAGING && !Copies.isVerified(record))
         || context.incompleteMarkers().hasMarker(record.getId());
+  }
+
+  private static boolean hasWriteBuffer(@Nullable CopyStore openStore) {
+    return openStore != null && openStore.findWriteBuffer().isPresent();
   }
 
   private void setStore(CopyStore openStore) {

@@ -2,6 +2,7 @@ package dev.mover.storage.replica;
 
 import dev.mover.protocol.Change;
 import dev.mover.storage.spi.CopyStore;
+import dev.mover.storage.spi.OverlayReader;
 import dev.mover.storage.spi.ReadFallback;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,6 +20,7 @@ final class ReplicaRead implements AutoCloseable {
   private final ReplicaFiles files;
   private final ReplicaLock storeLock;
   private final CopyStore store;
+  private @Nullable OverlayReader overlayReader;
   private @Nullable ReplicaHandle handle;
 
   /** The committed changes that the store could not apply for lack of disk space. */
@@ -36,10 +38,11 @@ final class ReplicaRead implements AutoCloseable {
         throw e;
       }
       CopyStore openStore = files.findOpenStore();
-      if (openStore != null && replica.getState().isUsable() && openStore.canReadWithChanges()) {
+      if (openStore != null && replica.getState().isUsable()) {
+        overlayReader = openStore.findOverlayReader().orElse(null);
         unappliedChanges = applier.listUnappliedChanges(openStore);
       }
-      if (openStore == null || unappliedChanges.isEmpty()) {
+      if (openStore == null || overlayReader == null || unappliedChanges.isEmpty()) {
         storeLock.releaseShared();
         throw e;
       }
@@ -56,8 +59,8 @@ final class ReplicaRead implements AutoCloseable {
     }
     OutputStream body = needsHandle ? new UnlockedOutput(response) : response;
     try {
-      if (!unappliedChanges.isEmpty()) {
-        store.readWithChanges(unappliedChanges, request, body);
+      if (overlayReader != null) {
+        overlayReader.readWithChanges(unappliedChanges, request, body);
         return;
       }
       store.read(

@@ -24,9 +24,7 @@ public interface CopySnapshot extends Closeable {
   void serve(ByteString request, OutputStream response) throws IOException;
 
   /** Returns empty if the answer is known to be large. */
-  default Optional<FirstRequest> findFirstRequest() {
-    return Optional.empty();
-  }
+  Optional<FirstRequest> findFirstRequest();
 
   @Override
   void close();

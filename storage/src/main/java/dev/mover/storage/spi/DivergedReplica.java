@@ -30,7 +30,5 @@ public interface DivergedReplica {
    * Serves the content that had the {@code sealed} digest. Returns empty if that cannot be derived
    * from the files, or if the kind of resource serves it from its modified store.
    */
-  default Optional<CopySnapshot> openSealedSnapshot(VersionedDigest sealed) throws IOException {
-    return Optional.empty();
-  }
+  Optional<CopySnapshot> openSealedSnapshot(VersionedDigest sealed) throws IOException;
 }

@@ -14,7 +14,7 @@ public interface PreparedWrite extends AutoCloseable {
    *
    * @param importCondition the default instance unless the write is an import
    */
-  default void setContext(int groupFeatureLevel, ImportCondition importCondition) {}
+  void setContext(int groupFeatureLevel, ImportCondition importCondition);
 
   /** Returns an upper bound on the size of the decision's body, at most {@link #MAX_BODY_BYTES}. */
   int getMaxBodyBytes();
@@ -23,9 +23,7 @@ public interface PreparedWrite extends AutoCloseable {
   List<Payload> getPayloads();
 
   /** Returns false if the write stores no data, so that a full namespace accepts it. */
-  default boolean needsSpace() {
-    return true;
-  }
+  boolean needsSpace();
 
   @Override
   void close();

@@ -52,29 +52,21 @@ public interface SnapshotSource {
    */
   InputStream fetch(ByteString request) throws IOException;
 
-  default void receivePiece(Piece piece, PieceWriter writer) throws IOException {
-    try (InputStream content = fetch(piece.request())) {
-      writer.writePiece(ByteBuffer.wrap(content.readAllBytes()));
-    }
-  }
+  void receivePiece(Piece piece, PieceWriter writer) throws IOException;
 
   /**
    * Repeats a transfer that failed verification, with each member as the only sender, until one
    * succeeds. If none does, throws {@code corruption}, unless a member failed for another reason.
    */
-  default void retryWithEachSender(CorruptCopyException corruption, VerifiedTransfer transfer)
-      throws IOException {
-    throw corruption;
-  }
+  void retryWithEachSender(CorruptCopyException corruption, VerifiedTransfer transfer)
+      throws IOException;
 
   /**
    * Runs {@code check} unless another receiver passes the same one.
    *
    * @param checkId a hash of all that the check reads
    */
-  default void runSharedCheck(ByteString checkId, Check check) throws IOException {
-    check.runCheck();
-  }
+  void runSharedCheck(ByteString checkId, Check check) throws IOException;
 
   /**
    * Reports that a pass has ended with {@code remainingBytes} overwritten at the source meanwhile.
@@ -86,5 +78,5 @@ public interface SnapshotSource {
    * Reports that this restore continues an interrupted one, so that its receivers can supply each
    * other from their files. {@code isStored} may read the disk, and is called by several threads.
    */
-  default void reportResumption(Predicate<Piece> isStored) {}
+  void reportResumption(Predicate<Piece> isStored);
 }

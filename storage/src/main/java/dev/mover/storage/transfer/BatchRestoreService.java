@@ -19,7 +19,7 @@ import dev.mover.storage.peer.WholeSnapshot;
 import dev.mover.storage.replica.DiskSpace;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.replica.RestoreTransaction;
-import dev.mover.storage.spi.SnapshotSource;
+import dev.mover.storage.spi.DirectSnapshotSource;
 import dev.mover.storage.spi.VersionedDigest;
 import java.io.IOException;
 import java.io.InputStream;
@@ -99,7 +99,13 @@ public final class BatchRestoreService {
   }
 
   /** A snapshot whose first answer is complete. */
-  private record InlineSource(InlineFetch content) implements SnapshotSource {
+  private static final class InlineSource extends DirectSnapshotSource {
+    private final InlineFetch content;
+
+    InlineSource(InlineFetch content) {
+      this.content = content;
+    }
+
     @Override
     public InputStream fetch(ByteString request) throws IOException {
       if (!request.equals(content.getRequest())) {
@@ -107,8 +113,5 @@ public final class BatchRestoreService {
       }
       return content.getResponse().newInput();
     }
-
-    @Override
-    public void reportRemainder(long remainingBytes) {}
   }
 }

@@ -16,7 +16,6 @@ import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaRewriter;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
-import dev.mover.storage.spi.RebuildableCopyStore;
 import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SnapshotSource;
 import java.io.IOException;
@@ -105,7 +104,7 @@ final class RemoteSnapshot {
     }
   }
 
-  /** {@link CopyStore#patchDamage} or {@link RebuildableCopyStore#rebuildDamagedFiles}. */
+  /** {@link CopyStore#patchDamage} or {@link CopyStore#reconstructFiles}. */
   @FunctionalInterface
   interface StorePatch {
     void applyPatch(List<SnapshotSource> peers, SavedDataTarget target) throws IOException;

@@ -23,7 +23,6 @@ import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.replica.ReplicaUnavailableException;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.InsufficientSpaceException;
-import dev.mover.storage.spi.RebuildableCopyStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -214,7 +213,7 @@ public final class ReplicaRepairer {
       }
       if (isRetryDue) {
         long startNanos = System.nanoTime();
-        if (tryRebuild(replica, peerFailures)) {
+        if (tryReconstruction(replica, peerFailures)) {
           retryNanos.remove(replica);
           reportedShortages.remove(replica);
           return;
@@ -319,7 +318,7 @@ public final class ReplicaRepairer {
   }
 
   /** Runs only after every other source has failed, and no peer's failure may be transient. */
-  private boolean tryRebuild(Replica replica, List<IOException> peerFailures) {
+  private boolean tryReconstruction(Replica replica, List<IOException> peerFailures) {
     ReplicaState state = replica.getState();
     return state.record().getSpec().getKind() == ResourceKind.REPOSITORY
         && Copies.isCurrent(state.record())
@@ -331,13 +330,7 @@ public final class ReplicaRepairer {
             "the intact objects of all members",
             () ->
                 patchReplica(
-                    replica,
-                    group.getPeers(),
-                    replica.getId(),
-                    store ->
-                        store instanceof RebuildableCopyStore rebuildable
-                            ? rebuildable::rebuildDamagedFiles
-                            : store::patchDamage));
+                    replica, group.getPeers(), replica.getId(), store -> store::reconstructFiles));
   }
 
   private void patchReplica(

@@ -70,7 +70,7 @@ public final class Scrubber {
       if (hasOverwrittenData(handle.getStore())
           && SealCheck.isUnsealedAtLeader(group, replica.getId())) {
         handle.getStore().discardOverwrittenData(version);
-        handle.getStore().restoreConfiguration(replica.getRewriter().getSavedDataTarget());
+        handle.getStore().repairConfiguration(replica.getRewriter().getSavedDataTarget());
       }
     } catch (IOException e) {
       LOG.debug("Overwritten data is left to the next scrub", e);

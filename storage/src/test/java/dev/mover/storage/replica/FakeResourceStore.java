@@ -10,12 +10,17 @@ import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.DivergedReplica;
+import dev.mover.storage.spi.OverlayReader;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.PreparedWrite;
+import dev.mover.storage.spi.ProgressListener;
+import dev.mover.storage.spi.ReadFallback;
 import dev.mover.storage.spi.ResourceStore;
+import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SnapshotSource;
 import dev.mover.storage.spi.UnsyncedReplica;
 import dev.mover.storage.spi.VersionedDigest;
+import dev.mover.storage.spi.WriteBuffer;
 import dev.mover.storage.spi.WriteDecision;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A format for one replica whose only content is its version. */
 public final class FakeResourceStore implements ResourceStore {
@@ -87,6 +93,45 @@ public final class FakeResourceStore implements ResourceStore {
   }
 
   @Override
+  public Optional<CopyStore> openUnflushed(Path directory, ResourceSpec spec) {
+    return Optional.empty();
+  }
+
+  @Override
+  public CopyStore restoreReversibly(
+      Path directory,
+      ResourceSpec spec,
+      SnapshotSource source,
+      SavedDataTarget.SpaceCheck spaceCheck) {
+    return restore(directory, spec, source, false);
+  }
+
+  @Override
+  public void rollBackRestore(Path directory, ResourceSpec spec, long minimumVersion) {}
+
+  @Override
+  public void saveForeignData(Path directory, ResourceSpec spec) {}
+
+  @Override
+  public void saveModifiedData(
+      Path directory,
+      ResourceSpec spec,
+      boolean isCorrupt,
+      List<Change> uncommittedChanges,
+      @Nullable SnapshotSource source,
+      SavedDataTarget target) {}
+
+  @Override
+  public long fetchSizeBytes(SnapshotSource source) {
+    return 0;
+  }
+
+  @Override
+  public List<Path> upgradeReplica(Path directory) {
+    return List.of();
+  }
+
+  @Override
   public DivergedReplica openDiverged(Path directory, ResourceSpec spec) {
     throw new UnsupportedOperationException();
   }
@@ -125,7 +170,8 @@ public final class FakeResourceStore implements ResourceStore {
     }
 
     @Override
-    public PreparedWrite prepareWrite(InputStream body, PayloadFiles payloads) {
+    public PreparedWrite prepareWrite(
+        InputStream body, PayloadFiles payloads, ProgressListener listener) {
       throw new UnsupportedOperationException();
     }
 
@@ -135,18 +181,17 @@ public final class FakeResourceStore implements ResourceStore {
     }
 
     @Override
-    public void read(InputStream request, OutputStream response) {
+    public void read(InputStream request, OutputStream response, ReadFallback fallback) {
       throw new UnsupportedOperationException();
     }
 
     @Override
-    public boolean canReadWithChanges() {
-      return true;
+    public Optional<OverlayReader> findOverlayReader() {
+      return Optional.of(this::readWithChanges);
     }
 
     /** Responds with the version of each change, in one byte. */
-    @Override
-    public void readWithChanges(List<Change> changes, InputStream request, OutputStream response)
+    private void readWithChanges(List<Change> changes, InputStream request, OutputStream response)
         throws IOException {
       for (Change change : changes) {
         response.write((int) change.getReceipt().getVersion());
@@ -174,6 +219,72 @@ public final class FakeResourceStore implements ResourceStore {
     @Override
     public void runMaintenance(boolean pinned) {
       maintenanceCount++;
+    }
+
+    @Override
+    public Optional<WriteBuffer> findWriteBuffer() {
+      return Optional.empty();
+    }
+
+    @Override
+    public boolean keepsReadsAfterClose() {
+      return false;
+    }
+
+    @Override
+    public Optional<ByteString> tryReadFromMemory(long minimumVersion, ByteString request) {
+      return Optional.empty();
+    }
+
+    @Override
+    public long findResponseBaseVersion(long version) {
+      return version;
+    }
+
+    @Override
+    public void patchDamage(List<SnapshotSource> peers, SavedDataTarget target) {}
+
+    @Override
+    public void verifyOverwrittenData() {}
+
+    @Override
+    public ByteString hashRefs() {
+      return ByteString.EMPTY;
+    }
+
+    @Override
+    public void discardOverwrittenData(long maxVersion) {}
+
+    @Override
+    public void repairConfiguration(SavedDataTarget target) {}
+
+    @Override
+    public void verifyStructure() {}
+
+    @Override
+    public void verifyInFull() {
+      verify(true);
+      verifyStructure();
+    }
+
+    @Override
+    public boolean needsSyncToApply() {
+      return false;
+    }
+
+    @Override
+    public boolean needsRedo() {
+      return false;
+    }
+
+    @Override
+    public void verifyBeforeRedo(List<Change> uncommittedChanges) {
+      verify(false);
+    }
+
+    @Override
+    public void reconstructFiles(List<SnapshotSource> peers, SavedDataTarget target) {
+      patchDamage(peers, target);
     }
 
     @Override

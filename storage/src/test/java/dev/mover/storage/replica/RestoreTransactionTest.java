@@ -12,6 +12,7 @@ import dev.mover.protocol.Digest;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.DirectSnapshotSource;
 import dev.mover.storage.spi.SnapshotSource;
 import dev.mover.storage.spi.VersionedDigest;
 import java.io.ByteArrayInputStream;
@@ -117,14 +118,11 @@ final class RestoreTransactionTest {
   }
 
   private static SnapshotSource createSource(int... content) {
-    return new SnapshotSource() {
+    return new DirectSnapshotSource() {
       @Override
       public InputStream fetch(ByteString request) {
         return new ByteArrayInputStream(Bytes.toArray(Ints.asList(content)));
       }
-
-      @Override
-      public void reportRemainder(long remainingBytes) {}
     };
   }
 }

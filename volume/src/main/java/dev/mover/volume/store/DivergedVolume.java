@@ -10,7 +10,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.mover.protocol.DivergedEntry;
 import dev.mover.runtime.file.DurableFiles;
+import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.DivergedReplica;
+import dev.mover.storage.spi.VersionedDigest;
 import dev.mover.volume.VolumeGeometry;
 import dev.mover.volume.file.SparseFile;
 import java.io.DataOutputStream;
@@ -21,6 +23,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -239,5 +242,10 @@ record DivergedVolume(Path directory, VolumeGeometry geometry, ChunkHasher chunk
 
   private SparseFile openFile(String name) throws IOException {
     return SparseFile.open(directory.resolve(name), SparseFile.Mode.READ_ONLY);
+  }
+
+  @Override
+  public Optional<CopySnapshot> openSealedSnapshot(VersionedDigest sealed) {
+    return Optional.empty();
   }
 }

@@ -2,6 +2,7 @@ package dev.mover.volume.store;
 
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 
+import dev.mover.protocol.ImportCondition;
 import dev.mover.protocol.Payload;
 import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.volume.BlockWrite;
@@ -66,5 +67,13 @@ record PreparedBatch(List<PreparedBatch.Step> steps, int maxBodyBytes, boolean n
     if (alignedEnd < end) {
       steps.add(new PartialChunk(write.getSlice(alignedEnd, end)));
     }
+  }
+
+  @Override
+  public void setContext(int groupFeatureLevel, ImportCondition importCondition) {}
+
+  @Override
+  public boolean needsSpace() {
+    return true;
   }
 }

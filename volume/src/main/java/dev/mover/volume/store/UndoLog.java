@@ -133,9 +133,9 @@ final class UndoLog {
 
   /**
    * Makes the data, hashes and markers those of the previous version, durably. It can be repeated
-   * until {@link #restoreStateFile}.
+   * until {@link #revertStateFile}.
    */
-  synchronized void restoreChunks() throws IOException {
+  synchronized void revertChunks() throws IOException {
     try (SparseFile image = openFile(VolumeFiles.DATA_FILE)) {
       for (Range<Long> chunks : savedChunks.asRanges()) {
         ChunkRange range = ChunkRange.ofRange(chunks);
@@ -157,7 +157,7 @@ final class UndoLog {
   }
 
   /** Completes the rollback. */
-  void restoreStateFile() throws IOException {
+  void revertStateFile() throws IOException {
     DurableFiles.rename(
         directory.resolve(VolumeState.FILE_NAME),
         files.getDirectory().resolve(VolumeState.FILE_NAME));

@@ -15,11 +15,15 @@ import dev.mover.runtime.file.PageCache;
 import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.OverlayReader;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.PreparedWrite;
+import dev.mover.storage.spi.ProgressListener;
+import dev.mover.storage.spi.ReadFallback;
 import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SnapshotSource;
 import dev.mover.storage.spi.VersionedDigest;
+import dev.mover.storage.spi.WriteBuffer;
 import dev.mover.storage.spi.WriteDecision;
 import dev.mover.volume.BlockRead;
 import dev.mover.volume.file.SparseFile;
@@ -131,7 +135,8 @@ final class VolumeCopyStore implements CopyStore {
   }
 
   @Override
-  public PreparedWrite prepareWrite(InputStream body, PayloadFiles payloads) throws IOException {
+  public PreparedWrite prepareWrite(
+      InputStream body, PayloadFiles payloads, ProgressListener listener) throws IOException {
     PreparedBatch batch = PreparedBatch.readFrom(body, files.getGeometry(), files.getHasher());
     verifySumsOnce();
     files.awaitBacklog();
@@ -153,7 +158,8 @@ final class VolumeCopyStore implements CopyStore {
   }
 
   @Override
-  public void read(InputStream request, OutputStream response) throws IOException {
+  public void read(InputStream request, OutputStream response, ReadFallback fallback)
+      throws IOException {
     serveReads(ChangeOverlay.EMPTY, request, response);
   }
 
@@ -162,12 +168,11 @@ final class VolumeCopyStore implements CopyStore {
    * sums are verified by a client's first request, which follows redo.
    */
   @Override
-  public boolean canReadWithChanges() {
-    return sumsVerified || !needsRedo();
+  public Optional<OverlayReader> findOverlayReader() {
+    return sumsVerified || !needsRedo() ? Optional.of(this::readWithChanges) : Optional.empty();
   }
 
-  @Override
-  public void readWithChanges(List<Change> changes, InputStream request, OutputStream response)
+  private void readWithChanges(List<Change> changes, InputStream request, OutputStream response)
       throws IOException {
     List<ChunkRun> runs = new ArrayList<>();
     for (Change change : changes) {
@@ -272,6 +277,48 @@ final class VolumeCopyStore implements CopyStore {
   @Override
   public void runMaintenance(boolean pinned) {
     deleteMarkerIfClean();
+  }
+
+  @Override
+  public Optional<WriteBuffer> findWriteBuffer() {
+    return Optional.empty();
+  }
+
+  @Override
+  public boolean keepsReadsAfterClose() {
+    return false;
+  }
+
+  @Override
+  public Optional<ByteString> tryReadFromMemory(long minimumVersion, ByteString request) {
+    return Optional.empty();
+  }
+
+  @Override
+  public long findResponseBaseVersion(long version) {
+    return version;
+  }
+
+  @Override
+  public ByteString hashRefs() {
+    return ByteString.EMPTY;
+  }
+
+  @Override
+  public void repairConfiguration(SavedDataTarget target) {}
+
+  @Override
+  public void verifyStructure() {}
+
+  @Override
+  public void verifyInFull() throws IOException {
+    verify(true);
+  }
+
+  @Override
+  public void reconstructFiles(List<SnapshotSource> peers, SavedDataTarget target)
+      throws IOException {
+    patchDamage(peers, target);
   }
 
   @Override

@@ -133,13 +133,13 @@ public final class VolumeResourceStore implements ResourceStore {
     }
     try (VolumeFiles files = openFiles(directory, spec, SparseFile.Mode.READ_WRITE)) {
       UndoLog undoLog = new UndoLog(files, _ -> {});
-      undoLog.restoreChunks();
+      undoLog.revertChunks();
       // The files of a dirty replica match a digest only after redo.
       if (!DirtyMarker.isPresent(directory)) {
         new ReplicaVerifier(new VolumeReplica(files, state.get(), trackerCapacity), files)
             .verifySums();
       }
-      undoLog.restoreStateFile();
+      undoLog.revertStateFile();
     }
   }
 
@@ -240,6 +240,11 @@ public final class VolumeResourceStore implements ResourceStore {
         files.readContent(range, Caching.forBulkTransfer(range)).writeTo(response);
       }
     }
+  }
+
+  @Override
+  public List<Path> upgradeReplica(Path directory) {
+    return List.of();
   }
 
   @Override

@@ -92,7 +92,7 @@ final class ChangeOverlayTest {
   @Test
   void replicaIsReadAfterACrashOnceItHasServedARequest() throws IOException {
     Change interrupted = crashAfterUnflushedChange();
-    assertThat(lagging.getStore().canReadWithChanges()).isFalse();
+    assertThat(lagging.getStore().findOverlayReader()).isEmpty();
     lagging.applyChange(interrupted);
     assertThat(lagging.read(0, 1)).containsExactly(1);
 
@@ -117,11 +117,13 @@ final class ChangeOverlayTest {
   }
 
   private byte[] readWithChanges(List<Change> changes, BlockRead read) throws IOException {
-    assertThat(lagging.getStore().canReadWithChanges()).isTrue();
+    assertThat(lagging.getStore().findOverlayReader()).isPresent();
     return encodeBody(
         response ->
             lagging
                 .getStore()
+                .findOverlayReader()
+                .orElseThrow()
                 .readWithChanges(
                     changes, new ByteArrayInputStream(encodeBody(read::writeTo)), response));
   }

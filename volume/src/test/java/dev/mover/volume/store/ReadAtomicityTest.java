@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.ReadFallback;
 import dev.mover.volume.BlockRead;
 import dev.mover.volume.BlockWrite;
 import dev.mover.volume.Extent;
@@ -83,7 +84,12 @@ class ReadAtomicityTest extends TemporaryDirectoryTest {
 
       assertThatThrownBy(
               () ->
-                  volume.getStore().read(new ByteArrayInputStream(request.toByteArray()), response))
+                  volume
+                      .getStore()
+                      .read(
+                          new ByteArrayInputStream(request.toByteArray()),
+                          response,
+                          ReadFallback.NONE))
           .isInstanceOf(CorruptCopyException.class);
       assertThat(response.size()).isZero();
     }

@@ -6,6 +6,7 @@ import com.google.common.io.Closer;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.runtime.time.Conditions;
+import dev.mover.storage.spi.ReadFallback;
 import dev.mover.storage.spi.ReadOrigin;
 import dev.mover.volume.BlockRead;
 import dev.mover.volume.TestVolume;
@@ -66,7 +67,12 @@ class ReplicaReaderTest {
                       ScopedValue.where(ReadOrigin.GATEWAY_ID, "frozen")
                           .call(
                               () -> {
-                                volume.getStore().read(new ByteArrayInputStream(request), output);
+                                volume
+                                    .getStore()
+                                    .read(
+                                        new ByteArrayInputStream(request),
+                                        output,
+                                        ReadFallback.NONE);
                                 return true;
                               })));
           Thread.startVirtualThread(reads.getLast());

@@ -10,6 +10,7 @@ import dev.mover.protocol.Change;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.DirectSnapshotSource;
 import dev.mover.storage.spi.SavedDataTarget.SpaceCheck;
 import dev.mover.storage.spi.SnapshotSource;
 import dev.mover.volume.TestVolume;
@@ -154,7 +155,7 @@ final class UndoLogTest {
 
   private static SnapshotSource createSource(CopySnapshot snapshot, int maxDeltaCount) {
     AtomicInteger deltaCount = new AtomicInteger();
-    return new SnapshotSource() {
+    return new DirectSnapshotSource() {
       @Override
       public InputStream fetch(ByteString request) throws IOException {
         if (SnapshotRequest.parseFrom(request).getType() == SnapshotRequest.Type.DELTA

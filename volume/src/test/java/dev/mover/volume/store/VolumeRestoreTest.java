@@ -13,6 +13,7 @@ import dev.mover.protocol.Change;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.DirectSnapshotSource;
 import dev.mover.storage.spi.InsufficientSpaceException;
 import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SnapshotSource;
@@ -46,7 +47,7 @@ class VolumeRestoreTest extends TemporaryDirectoryTest {
   private static final int SIZE_BYTES = 40 * MIB + SECTOR_BYTES;
 
   /** Serves a snapshot in memory, and counts what it sends. */
-  private static class LocalSource implements SnapshotSource {
+  private static class LocalSource extends DirectSnapshotSource {
     final AtomicLong fetchedBytes = new AtomicLong();
     final AtomicInteger requestCount = new AtomicInteger();
     final List<Long> remainders = new ArrayList<>();

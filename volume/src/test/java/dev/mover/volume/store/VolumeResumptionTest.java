@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.mover.storage.spi.CopySnapshot;
+import dev.mover.storage.spi.DirectSnapshotSource;
 import dev.mover.storage.spi.SnapshotSource;
 import dev.mover.storage.spi.SnapshotSource.Piece;
 import dev.mover.volume.TemporaryDirectoryTest;
@@ -50,7 +51,7 @@ class VolumeResumptionTest extends TemporaryDirectoryTest {
     List<Predicate<Piece>> offers = new ArrayList<>();
     try (CopySnapshot snapshot = volume.getStore().openSnapshot()) {
       SnapshotSource source =
-          new SnapshotSource() {
+          new DirectSnapshotSource() {
             @Override
             public InputStream fetch(ByteString request) throws IOException {
               return new ByteArrayInputStream(

@@ -85,7 +85,7 @@ record DivergedCopy(MoveRecord move, InspectResponse inspection, NamespaceLocato
    * node was removed or its disk was replaced.
    */
   List<ReplicaReport> listAbsentMismatches() {
-    Set<String> holderIds =
+    Set<String> storingNodeIds =
         getReports().stream()
             .filter(
                 report ->
@@ -95,7 +95,7 @@ record DivergedCopy(MoveRecord move, InspectResponse inspection, NamespaceLocato
             .collect(Collectors.toSet());
     return listMismatches().stream()
         .filter(mismatch -> mismatch.getCondition() != ReplicaReport.Condition.UNREACHABLE)
-        .filter(mismatch -> !holderIds.contains(mismatch.getNodeId()))
+        .filter(mismatch -> !storingNodeIds.contains(mismatch.getNodeId()))
         .toList();
   }
 

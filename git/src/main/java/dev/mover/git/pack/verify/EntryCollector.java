@@ -11,19 +11,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Fills a {@link RebuiltPack} with the intact entries that the indexes of damaged replicas list. A
- * damaged row lists an entry under a wrong id, which becomes an alias of the computed one.
+ * Fills a {@link ReconstructedPack} with the intact entries that the indexes of damaged replicas
+ * list. A damaged row lists an entry under a wrong id, which becomes an alias of the computed one.
  */
 public final class EntryCollector {
   private static final Logger LOG = LoggerFactory.getLogger(EntryCollector.class);
 
-  private final RebuiltPack output;
+  private final ReconstructedPack output;
   private final List<EntryPatcher.Peer> sources;
   private final Set<ObjectId> attemptedIds = new HashSet<>();
   private final Map<ObjectId, ObjectId> idsByAlias = new HashMap<>();
 
   /** {@code sources} are tried in order. */
-  public EntryCollector(RebuiltPack output, List<EntryPatcher.Peer> sources) {
+  public EntryCollector(ReconstructedPack output, List<EntryPatcher.Peer> sources) {
     this.output = output;
     this.sources = sources;
   }

@@ -21,7 +21,7 @@ final class EntryScanner {
   /** A type with a size of 64 bits, and the id of a base. */
   private static final int MAX_HEADER_BYTES = 10 + Constants.OBJECT_ID_LENGTH;
 
-  /** An entry, its id, and its object in a {@link RebuiltPack}. */
+  /** An entry, its id, and its object in a {@link ReconstructedPack}. */
   private static final int BYTES_PER_ENTRY = 320;
 
   record ScannedEntry(EntryHeader header, long endOffset) {}

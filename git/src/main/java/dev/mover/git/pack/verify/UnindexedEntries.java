@@ -15,7 +15,7 @@ import dev.mover.git.pack.object.GitObject;
 import dev.mover.git.pack.object.ObjectParser;
 import dev.mover.git.pack.object.TreeDifference;
 import dev.mover.git.pack.verify.EntryScanner.ScannedEntry;
-import dev.mover.git.pack.verify.RebuiltPack.WrittenObject;
+import dev.mover.git.pack.verify.ReconstructedPack.WrittenObject;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -30,7 +30,7 @@ import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds to a {@link RebuiltPack} the entries that an {@link EntryScanner} finds.
+ * Adds to a {@link ReconstructedPack} the entries that an {@link EntryScanner} finds.
  *
  * <p>If the base of an offset delta is damaged, nothing says which object it was. The delta is then
  * applied to each object of the size that it declares, and a result counts only if it is missing: a
@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class UnindexedEntries {
   private record Entry(ByteSource data, Map<Long, ObjectId> idsByOffset, ScannedEntry scanned) {}
 
-  private final RebuiltPack output;
+  private final ReconstructedPack output;
   private final ObjectReader reader;
   private final Set<ObjectId> missingIds = new HashSet<>();
   private final ByteCursor cursor = new ByteCursor();
@@ -49,7 +49,7 @@ public final class UnindexedEntries {
   private int visitedCount;
 
   /** {@code reader} has the replica's intact packs. */
-  public UnindexedEntries(RebuiltPack output, ObjectReader reader) {
+  public UnindexedEntries(ReconstructedPack output, ObjectReader reader) {
     this.output = output;
     this.reader = reader;
   }

@@ -8,10 +8,10 @@ import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.Pack;
 import dev.mover.git.pack.io.ByteCursor;
 import dev.mover.git.pack.io.ByteSource;
-import dev.mover.git.pack.receive.IndexRebuilder;
+import dev.mover.git.pack.receive.IndexReconstructor;
 import dev.mover.git.pack.verify.EntryCollector;
 import dev.mover.git.pack.verify.EntryPatcher;
-import dev.mover.git.pack.verify.RebuiltPack;
+import dev.mover.git.pack.verify.ReconstructedPack;
 import dev.mover.git.pack.verify.StoredEntry;
 import dev.mover.git.pack.verify.UnindexedEntries;
 import dev.mover.git.proto.PackRecord;
@@ -46,13 +46,13 @@ import org.slf4j.LoggerFactory;
  * object of the {@link UnindexedPacks} that it is given. Only a connectivity check shows whether
  * that is complete.
  */
-final class PackRebuilder {
-  private static final Logger LOG = LoggerFactory.getLogger(PackRebuilder.class);
+final class PackReconstructor {
+  private static final Logger LOG = LoggerFactory.getLogger(PackReconstructor.class);
 
   /** The header and the fan-out table of git's idx format, version 2. */
   private static final int ID_TABLE_OFFSET = 8 + 256 * Integer.BYTES;
 
-  /** An id, its entries in two sets, and its object in a {@link RebuiltPack}. */
+  /** An id, its entries in two sets, and its object in a {@link ReconstructedPack}. */
   private static final int BYTES_PER_OBJECT = 320;
 
   private final PackDirectory packs;
@@ -64,7 +64,7 @@ final class PackRebuilder {
   private final ByteCursor cursor = new ByteCursor();
 
   /** The caller retains {@code localPacks} until {@link #writePack} returns. */
-  PackRebuilder(PackDirectory packs, List<StoredPack> localPacks, List<SnapshotSource> peers)
+  PackReconstructor(PackDirectory packs, List<StoredPack> localPacks, List<SnapshotSource> peers)
       throws IOException {
     this.packs = packs;
     this.localPacks = localPacks;
@@ -120,7 +120,7 @@ final class PackRebuilder {
       throw new CorruptCopyException("no member has an object of the damaged packs");
     }
     ByteArrayOutputStream index = new ByteArrayOutputStream();
-    IndexRebuilder.writeIndex(dataFile, Files.size(dataFile), objectCount, index);
+    IndexReconstructor.writeIndex(dataFile, Files.size(dataFile), objectCount, index);
     Files.write(indexFile, index.toByteArray());
     StoredPack pack =
         packs.openPack(
@@ -157,7 +157,7 @@ final class PackRebuilder {
     // The other half remains for decoded objects.
     long maxIdBytes = reader.getMemory().getAccount().getMaxReservationBytes() / 2;
     reader.getMemory().reserveBytes(Math.min(idBytes, maxIdBytes));
-    try (RebuiltPack output = new RebuiltPack(dataFile, reader)) {
+    try (ReconstructedPack output = new ReconstructedPack(dataFile, reader)) {
       collectIds();
       EntryCollector collector = new EntryCollector(output, sources);
       collector.addObjects(ids);

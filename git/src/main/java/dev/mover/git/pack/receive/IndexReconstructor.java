@@ -12,7 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** Computes the git index of a stored pack from its data, which determines every byte of it. */
-public final class IndexRebuilder {
+public final class IndexReconstructor {
   /** A merged pack may exceed the limit of one push. The indexer multiplies this by four. */
   private static final long MAX_EXPANDED_BYTES = Long.MAX_VALUE / 4;
 
@@ -21,7 +21,7 @@ public final class IndexRebuilder {
         throw new IllegalStateException("a stored pack has no delta that needs a temporary file");
       };
 
-  private IndexRebuilder() {}
+  private IndexReconstructor() {}
 
   /** {@code dataFile} must have passed its checksums. */
   public static void writeIndex(Path dataFile, long sizeBytes, int objectCount, OutputStream output)

@@ -43,8 +43,8 @@ import org.slf4j.LoggerFactory;
  * The data of a new pack, which receives entries of damaged replicas. The id of each entry is
  * computed from its content, so no object appears twice, whatever an index says. For one thread.
  */
-public final class RebuiltPack implements PackData, Closeable {
-  private static final Logger LOG = LoggerFactory.getLogger(RebuiltPack.class);
+public final class ReconstructedPack implements PackData, Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(ReconstructedPack.class);
   private static final int WINDOW_BYTES = 1 << 20;
 
   /** The compressed data of an entry. */
@@ -70,7 +70,7 @@ public final class RebuiltPack implements PackData, Closeable {
   private ByteSource data;
 
   /** Overwrites {@code path}. {@code reader} decodes the bases of deltas. */
-  public RebuiltPack(Path path, ObjectReader reader) throws IOException {
+  public ReconstructedPack(Path path, ObjectReader reader) throws IOException {
     this.path = path;
     this.reader = reader;
     file = new RandomAccessFile(path.toFile(), "rw");

@@ -37,23 +37,26 @@ public final class DotGitEntries {
         index++;
       }
       int start = ++index;
-      boolean hasSeparator = false;
-      for (; index < tree.length && tree[index] != 0; index++) {
-        hasSeparator |= tree[index] == '\\' || tree[index] == '/';
+      while (index < tree.length && tree[index] != 0) {
+        index++;
       }
-      if (index - start >= Constants.DOT_GIT.length()
-          && (hasSeparator || mayStartAlias(tree, start))) {
-        String name = new String(tree, start, index - start, UTF_8);
-        if (ALIAS.matcher(name).find()) {
-          return name;
-        }
+      if (isAlias(tree, start, index)) {
+        return new String(tree, start, index - start, UTF_8);
       }
       index += 1 + Constants.OBJECT_ID_LENGTH;
     }
     return null;
   }
 
-  private static boolean mayStartAlias(byte[] tree, int start) {
-    return tree[start] == '.' || tree[start] < 0 || tree[start + "git".length()] == '~';
+  /** Tests the name from {@code start} up to {@code end}. Most names need no pattern matching. */
+  static boolean isAlias(byte[] tree, int start, int end) {
+    if (end - start < Constants.DOT_GIT.length()) {
+      return false;
+    }
+    boolean isCandidate = tree[start] == '.' || tree[start] < 0 || tree[start + "git".length()] == '~';
+    for (int index = start; index < end; index++) {
+      isCandidate |= tree[index] == '\\' || tree[index] == '/';
+    }
+    return isCandidate && ALIAS.matcher(new String(tree, start, end - start, UTF_8)).find();
   }
 }

@@ -1,5 +1,6 @@
 package dev.mover.git.pack.object;
 
+import java.io.IOException;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
@@ -23,6 +24,8 @@ public final class TreeDifference {
   private final Entry entry;
   private final Entry knownEntry;
   private final MutableObjectId id = new MutableObjectId();
+private boolean checksNames;
+private boolean hasDotGitEntry;
 
   public TreeDifference(byte[] tree, byte[] knownTree) {
     entry = new Entry(tree);
@@ -32,12 +35,23 @@ public final class TreeDifference {
   public boolean findNextEntry() throws CorruptObjectException {
     while (skipSharedEntries()) {
       entry.parseNext();
-      if (!advanceKnownTree() && getType() != Constants.OBJ_BAD) {
+      if (advanceKnownTree()) { continue; }
+hasDotGitEntry |= checksNames && DotGitEntries.isAlias(entry.tree, entry.nameStart, entry.end - ID_BYTES - 1);
+if (getType() != Constants.OBJ_BAD) {
         id.fromRaw(entry.tree, entry.end - ID_BYTES);
         return true;
       }
     }
     return false;
+  }
+
+  /** Visits the remaining entries, and returns whether one, or a submodule, is an alias of .git. */
+  public boolean visitEntriesAndCheckNames(ObjectParser.LinkVisitor visitor) throws IOException {
+    checksNames = true;
+    while (findNextEntry()) {
+      visitor.visitLink(id, getType());
+    }
+    return hasDotGitEntry;
   }
 
   public AnyObjectId getId() {

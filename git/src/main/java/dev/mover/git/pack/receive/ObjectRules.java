@@ -43,16 +43,14 @@ public record ObjectRules(long maxBlobBytes, @Nullable FindingHandler dotGitHand
     }
   }
 
-  void checkObject(ObjectId id, GitObject object, ObjectReader repository) throws IOException {
-    if (object.type() == OBJ_BLOB) {
-      checkBlob(id, object.content().length, repository);
-    } else if (object.type() == OBJ_TREE && dotGitHandler != null) {
-      String name = DotGitEntries.findName(object.content());
-      if (name != null && repository.findObject(id) == null) {
-        dotGitHandler.handleFinding(
-            "tree %s has the entry '%s', which a checkout could write to the .git directory"
-                .formatted(id.name(), Ascii.truncate(name, 100, "...")));
-      }
+  /** Returns whether {@code tree} has one of the {@link DotGitEntries}, even if it is exempt. */
+  boolean checkTree(ObjectId id, byte[] tree, ObjectReader repository) throws IOException {
+    String name = dotGitHandler == null ? null : DotGitEntries.findName(tree);
+    if (dotGitHandler != null && name != null && repository.findObject(id) == null) {
+      dotGitHandler.handleFinding(
+          "tree %s has the entry '%s', which a checkout could write to the .git directory"
+              .formatted(id.name(), Ascii.truncate(name, 100, "...")));
     }
+    return name != null;
   }
 }

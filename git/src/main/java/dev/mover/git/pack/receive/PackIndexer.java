@@ -59,6 +59,12 @@ final class PackIndexer implements PackData {
   private final Deque<ResolvableDelta> resolvable = new ArrayDeque<>();
   private long expandedBytes;
 
+  /**
+   * Every delta base so far is a tree of this pack without an alias of .git, so only the entries
+   * that a delta adds need checking. The trees of git/git are 6 GB, nearly all in deltas.
+   */
+  private boolean hasOnlyCheckedBases = true;
+
   /** {@code data} is the pack without its trailer. */
   PackIndexer(
       ByteSource data,
@@ -127,8 +133,7 @@ final class PackIndexer implements PackData {
           object,
           id -> {
             objects.addObject(id, object.type(), header.offset(), checksum);
-            objects.addLinks(id, object, TreeDifference.EMPTY_TREE);
-            rules.checkObject(id, object, repository);
+            addContent(id, object, TreeDifference.EMPTY_TREE);
           });
     }
   }
@@ -168,7 +173,8 @@ final class PackIndexer implements PackData {
       resolveScheduled();
     }
     finishScheduled();
-    for (ObjectId baseId : List.copyOf(deltasByBaseId.keySet())) {
+    hasOnlyCheckedBases = false;
+for (ObjectId baseId : List.copyOf(deltasByBaseId.keySet())) {
       ObjectLocation base =
           deltasByBaseId.containsKey(baseId) ? repository.findObject(baseId) : null;
       if (base != null) {
@@ -225,14 +231,22 @@ final class PackIndexer implements PackData {
         object,
         id -> {
           objects.addObject(id, object.type(), offset, next.delta().checksum());
-          objects.addLinks(id, object, baseTree);
-          rules.checkObject(id, object, repository);
+          addContent(id, object, baseTree);
           if (findOffset(id, cursor) < 0) {
             checkAcyclic(offset);
           }
           scheduleDeltas(deltasByBaseId.remove(id), object.type(), next.depth() + 1);
         });
     scheduleDeltas(deltasByBaseOffset.remove(offset), object.type(), next.depth() + 1);
+  }
+
+  private void addContent(ObjectId id, GitObject object, byte[] baseTree) throws IOException {
+    boolean addsDotGit = objects.addLinks(id, object, baseTree);
+    if (object.type() == OBJ_BLOB) {
+      rules.checkBlob(id, object.content().length, repository);
+    } else if (object.type() == OBJ_TREE && (addsDotGit || !hasOnlyCheckedBases)) {
+      hasOnlyCheckedBases &= !rules.checkTree(id, object.content(), repository);
+    }
   }
 
   /** Returns false if the delta can be resolved in memory. */

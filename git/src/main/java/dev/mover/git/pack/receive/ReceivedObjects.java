@@ -1,5 +1,7 @@
 package dev.mover.git.pack.receive;
 
+import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
+import dev.mover.git.pack.object.TreeDifference;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
 import dev.mover.git.pack.ObjectLocation;
@@ -56,10 +58,12 @@ final class ReceivedObjects {
     entry.setCRC(entryChecksum);
   }
 
-  /** Records the links of {@code object}, apart from those shared with its delta base. */
-  void addLinks(ObjectId id, GitObject object, byte[] baseContent) throws IOException {
+  /** Records the links of {@code object}, apart from those shared with its delta base. Returns whether one of those is an alias of .git. */ boolean addLinks(ObjectId id, GitObject object, byte[] baseContent) throws IOException {
     try {
-      ObjectParser.visitLinks(object, baseContent, this::expectObject);
+      if (object.type() == OBJ_TREE) {
+ return new TreeDifference(object.content(), baseContent).visitEntriesAndCheckNames(this::expectObject); }
+ ObjectParser.visitLinks(object, baseContent, this::expectObject);
+ return false;
     } catch (CorruptObjectException e) {
       String type = Constants.typeString(object.type());
       throw new InvalidRequestException(

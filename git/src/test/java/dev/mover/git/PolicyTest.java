@@ -293,15 +293,18 @@ class PolicyTest extends RepositoryFixture {
     assertThat(imported.getWarning()).contains("'.git'");
     repository.author = TestRepository.ADMIN;
     assertThat(repository.commitPush(delta.build()).toStringUtf8()).contains("'.git'");
- delta.addObject(OBJ_TREE, tree);
- assertThat(repository.commitPush(delta.build()).toStringUtf8()).contains("'.git'"); }
+    delta.addObject(OBJ_TREE, tree);
+    assertThat(repository.commitPush(delta.build()).toStringUtf8()).contains("'.git'");
+  }
 
   @Test
   void refusesASubmoduleNamedDotGitThatADeltaAdds() throws IOException {
     PushBuilder push = new PushBuilder();
     byte[] base = PushBuilder.encodeTreeEntry("100644 file", push.addObject(OBJ_BLOB, new byte[0]));
     ObjectId baseId = push.addObject(OBJ_TREE, base);
-    push.createRef("refs/tags/tree", push.addDelta(OBJ_TREE, base, PushBuilder.encodeTreeEntry("160000 git~1", baseId)));
+    push.createRef(
+        "refs/tags/tree",
+        push.addDelta(OBJ_TREE, base, PushBuilder.encodeTreeEntry("160000 git~1", baseId)));
 
     assertThat(repository.commitPush(push.build()).toStringUtf8()).contains("'git~1'");
   }

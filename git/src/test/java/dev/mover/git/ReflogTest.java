@@ -1,6 +1,7 @@
 package dev.mover.git;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.collect.Lists;
@@ -18,6 +19,7 @@ import dev.mover.protocol.Digest;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.ImportCondition;
 import dev.mover.protocol.RefSet;
+import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.VersionedDigest;
 import dev.mover.storage.spi.WriteDecision;
@@ -28,6 +30,8 @@ import java.util.List;
 import java.util.Random;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReflogTest extends RepositoryFixture {
   private static final int MAX_PAGE_SIZE = 10_000;
@@ -130,6 +134,35 @@ class ReflogTest extends RepositoryFixture {
     repository.store.verifyInFull();
     assertThat(expected.getEntriesList()).hasSize(201);
     assertThat(repository.readMetadata(query)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rebaseOntoAnOlderReplicaNeedsEveryLaterSegment(boolean isSegmentDamaged) throws IOException {
+    ObjectId commit = pushRoot();
+    repository.store.flush();
+    Path base = temporaryDirectory.resolve("base");
+    new TestSource(repository.store).restoreTo(base, false).close();
+    toggleRef(commit, 50);
+    repository.store.flush();
+    List<ReflogEntry> expected = readAllEntries(MAX_PAGE_SIZE);
+    repository.store.close();
+
+    if (isSegmentDamaged) {
+      for (Path pack : repository.listPackFiles()) {
+        flipBit(pack, 40);
+      }
+      assertThatThrownBy(
+              () ->
+                  TestRepository.RESOURCE_STORE.rebaseReplica(
+                      repository.directory, base, TestRepository.SPEC))
+          .isInstanceOf(CorruptCopyException.class);
+    } else {
+      TestRepository.RESOURCE_STORE.rebaseReplica(repository.directory, base, TestRepository.SPEC);
+      repository.store =
+          TestRepository.RESOURCE_STORE.open(base, TestRepository.SPEC).orElseThrow();
+      assertThat(readAllEntries(MAX_PAGE_SIZE)).hasSize(101).isEqualTo(expected);
+    }
   }
 
   @Test

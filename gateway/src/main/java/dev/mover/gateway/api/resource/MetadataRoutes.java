@@ -97,7 +97,6 @@ public record MetadataRoutes(
   }
 
   private PolicyView getPolicy(ApiRequest request) throws IOException {
-    UpgradeCheck.checkAllNodesUpgraded(topology, "a policy");
     return callRepository(request, this::readPolicy);
   }
 
@@ -164,7 +163,6 @@ public record MetadataRoutes(
                     : parameters.getLong("cursor", 0, Long.MAX_VALUE))
             .setAfterVersion(parameters.getLongOrDefault("afterVersion", 0, Long.MAX_VALUE, 0))
             .build();
-    UpgradeCheck.checkAllNodesUpgraded(topology, "the reflog");
     return callRepository(
         request,
         repository -> {
@@ -216,6 +214,11 @@ public record MetadataRoutes(
         router.readRepository(
             repository, GitRequests.encodeMetadataQuery(query, showsHiddenRefs))) {
       return MetadataResponse.parseFrom(response);
+    } catch (AccessException e) {
+      if (e.getReason() == FailureReason.INVALID) {
+        UpgradeCheck.checkAllNodesUpgraded(topology, "reading a policy or a reflog");
+      }
+      throw e;
     }
   }
 

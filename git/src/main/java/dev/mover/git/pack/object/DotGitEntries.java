@@ -53,7 +53,8 @@ public final class DotGitEntries {
     if (end - start < Constants.DOT_GIT.length()) {
       return false;
     }
-    boolean isCandidate = tree[start] == '.' || tree[start] < 0 || tree[start + "git".length()] == '~';
+    boolean isCandidate =
+        tree[start] == '.' || tree[start] < 0 || tree[start + "git".length()] == '~';
     for (int index = start; index < end; index++) {
       isCandidate |= tree[index] == '\\' || tree[index] == '/';
     }

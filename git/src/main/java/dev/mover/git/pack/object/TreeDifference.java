@@ -1,9 +1,9 @@
 package dev.mover.git.pack.object;
 
-import java.io.IOException;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
+import java.io.IOException;
 import java.util.Arrays;
 import org.eclipse.jgit.errors.CorruptObjectException;
 import org.eclipse.jgit.lib.AnyObjectId;
@@ -24,8 +24,8 @@ public final class TreeDifference {
   private final Entry entry;
   private final Entry knownEntry;
   private final MutableObjectId id = new MutableObjectId();
-private boolean checksNames;
-private boolean hasDotGitEntry;
+  private boolean checksNames;
+  private boolean hasDotGitEntry;
 
   public TreeDifference(byte[] tree, byte[] knownTree) {
     entry = new Entry(tree);
@@ -35,9 +35,13 @@ private boolean hasDotGitEntry;
   public boolean findNextEntry() throws CorruptObjectException {
     while (skipSharedEntries()) {
       entry.parseNext();
-      if (advanceKnownTree()) { continue; }
-hasDotGitEntry |= checksNames && DotGitEntries.isAlias(entry.tree, entry.nameStart, entry.end - ID_BYTES - 1);
-if (getType() != Constants.OBJ_BAD) {
+      if (advanceKnownTree()) {
+        continue;
+      }
+      hasDotGitEntry |=
+          checksNames
+              && DotGitEntries.isAlias(entry.tree, entry.nameStart, entry.end - ID_BYTES - 1);
+      if (getType() != Constants.OBJ_BAD) {
         id.fromRaw(entry.tree, entry.end - ID_BYTES);
         return true;
       }

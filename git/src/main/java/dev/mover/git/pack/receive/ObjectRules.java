@@ -1,12 +1,8 @@
 package dev.mover.git.pack.receive;
 
-import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
-import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
-
 import com.google.common.base.Ascii;
 import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.object.DotGitEntries;
-import dev.mover.git.pack.object.GitObject;
 import java.io.IOException;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;

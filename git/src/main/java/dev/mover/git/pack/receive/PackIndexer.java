@@ -174,7 +174,7 @@ final class PackIndexer implements PackData {
     }
     finishScheduled();
     hasOnlyCheckedBases = false;
-for (ObjectId baseId : List.copyOf(deltasByBaseId.keySet())) {
+    for (ObjectId baseId : List.copyOf(deltasByBaseId.keySet())) {
       ObjectLocation base =
           deltasByBaseId.containsKey(baseId) ? repository.findObject(baseId) : null;
       if (base != null) {

@@ -1,14 +1,14 @@
 package dev.mover.git.pack.receive;
 
-import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
-import dev.mover.git.pack.object.TreeDifference;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
+import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import dev.mover.git.pack.ObjectLocation;
 import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.object.GitObject;
 import dev.mover.git.pack.object.ObjectIdTable;
 import dev.mover.git.pack.object.ObjectParser;
+import dev.mover.git.pack.object.TreeDifference;
 import dev.mover.storage.spi.InvalidRequestException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -58,12 +58,18 @@ final class ReceivedObjects {
     entry.setCRC(entryChecksum);
   }
 
-  /** Records the links of {@code object}, apart from those shared with its delta base. Returns whether one of those is an alias of .git. */ boolean addLinks(ObjectId id, GitObject object, byte[] baseContent) throws IOException {
+  /**
+   * Records the links of {@code object}, apart from those shared with its delta base. Returns
+   * whether one of those is an alias of .git.
+   */
+  boolean addLinks(ObjectId id, GitObject object, byte[] baseContent) throws IOException {
     try {
       if (object.type() == OBJ_TREE) {
- return new TreeDifference(object.content(), baseContent).visitEntriesAndCheckNames(this::expectObject); }
- ObjectParser.visitLinks(object, baseContent, this::expectObject);
- return false;
+        return new TreeDifference(object.content(), baseContent)
+            .visitEntriesAndCheckNames(this::expectObject);
+      }
+      ObjectParser.visitLinks(object, baseContent, this::expectObject);
+      return false;
     } catch (CorruptObjectException e) {
       String type = Constants.typeString(object.type());
       throw new InvalidRequestException(

@@ -57,6 +57,14 @@ final class CommitGraph {
     return node != null ? node : parseCommit(id, reader.locateObject(id));
   }
 
+  List<Node> getParents(Node commit) throws IOException {
+    List<Node> parents = new ArrayList<>(commit.parents.size());
+    for (ObjectId parent : commit.parents) {
+      parents.add(getCommit(parent));
+    }
+    return parents;
+  }
+
   /** Returns the commits among {@code ids}, omitting missing objects and other types. */
   List<Node> findCommits(Collection<ObjectId> ids) throws IOException {
     List<Node> commits = new ArrayList<>();

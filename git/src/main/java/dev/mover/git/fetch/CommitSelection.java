@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the commits that the client requests and lacks. It walks both histories newest first and
@@ -23,6 +24,7 @@ final class CommitSelection {
       new PriorityQueue<>(
           Comparator.<Node>comparingLong(commit -> -commit.timeSeconds)
               .thenComparingInt(commit -> commit.sequence));
+  private final List<Node> selected = new ArrayList<>();
   private int reachedCount;
   private int queuedMissingCount;
 
@@ -33,13 +35,19 @@ final class CommitSelection {
     this.keepalive = keepalive;
   }
 
-  List<Node> selectCommits(List<Node> wants, List<Node> haves) throws IOException {
+  void addTips(List<Node> wants, List<Node> haves) throws IOException {
     for (Node have : haves) {
       markClientHas(have);
     }
     wants.forEach(this::enqueueCommit);
-    List<Node> selected = new ArrayList<>();
-    while (queuedMissingCount > 0 || mayReachSelected(selected)) {
+  }
+
+  /** Returns null if the walk has not ended after {@code maxStepCount}. It can be continued. */
+  @Nullable List<Node> selectCommits(long maxStepCount) throws IOException {
+    for (long stepCount = 0; queuedMissingCount > 0 || mayReachSelected(); stepCount++) {
+      if (stepCount == maxStepCount) {
+        return null;
+      }
       keepalive.sendIfDue();
       Node commit = queue.remove();
       commit.expanded = true;
@@ -60,7 +68,7 @@ final class CommitSelection {
   }
 
   /** Commits made within one second have no order, so the walk continues briefly among them. */
-  private boolean mayReachSelected(List<Node> selected) {
+  private boolean mayReachSelected() {
     Node next = queue.peek();
     return next != null
         && !selected.isEmpty()

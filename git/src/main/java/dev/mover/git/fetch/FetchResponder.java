@@ -2,13 +2,9 @@ package dev.mover.git.fetch;
 
 import dev.mover.git.fetch.CommitGraph.Node;
 import dev.mover.git.pack.ObjectReader;
-import dev.mover.git.pack.write.PackSelection;
-import dev.mover.git.refs.Ref;
 import dev.mover.git.refs.RefState;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,12 +18,6 @@ import org.jspecify.annotations.Nullable;
  * complete, so a fetch that races a force push succeeds.
  */
 final class FetchResponder {
-  /** An entry of the selection, and the share of a commit among every five objects. */
-  private static final int CLONE_BYTES_PER_OBJECT = PackSelection.BYTES_PER_OBJECT + 40;
-
-  /** A shallow fetch has no parent edges, so the content of this many haves is excluded instead. */
-  private static final int MAX_SHALLOW_BASE_COUNT = 16;
-
   private final FetchRequest request;
   private final RefState state;
   private final ObjectReader reader;
@@ -154,85 +144,10 @@ final class FetchResponder {
     return ShallowUpdate.compute(request, requestedCommits, graph, state, reader);
   }
 
-  PackResponse.Content selectObjects(ShallowUpdate shallowUpdate, Keepalive keepalive)
+  PackResponse.Content selectObjects(
+      ShallowUpdate shallowUpdate, ReachabilitySource reachability, Keepalive keepalive)
       throws IOException {
-    if (commonCommits.isEmpty() && !requestedCommits.isEmpty() && !request.changesDepth()) {
-      reader.getMemory().expectBytes(reader.countStoredObjects() * CLONE_BYTES_PER_OBJECT);
-    }
-    ObjectSelection selection = new ObjectSelection(request, reader);
-    boolean isFullClone =
-        commonCommits.isEmpty()
-            && !requestedCommits.isEmpty()
-            && !request.changesDepth()
-            && request.clientShallows.isEmpty()
-            && request.filter.equals(ObjectFilter.NONE);
-    if (isFullClone) {
-      selectWholeHistory(selection);
-    }
-    for (ObjectId want : request.wants) {
-      selection.addRequestedObject(want);
-    }
-    if (!isFullClone) {
-      selectMissingCommits(selection, shallowUpdate, keepalive);
-    }
-    if (request.hasOption("include-tag")) {
-      selection.addFollowingTags(state.refs());
-    }
-    return selection.createContent();
-  }
-
-  /** Only the history of HEAD is cached, because most clones include it. */
-  private void selectWholeHistory(ObjectSelection selection) throws IOException {
-    Ref head = state.refs().findRef(state.headTarget());
-    List<Node> tips = new ArrayList<>(requestedCommits);
-    int headIndex = head == null ? -1 : tips.indexOf(head.getId());
-    Collections.swap(tips, 0, Math.max(headIndex, 0));
-    selection.addHistory(tips, /* updatesBitmap= */ headIndex >= 0, graph);
-  }
-
-  private void selectMissingCommits(
-      ObjectSelection selection, ShallowUpdate shallowUpdate, Keepalive keepalive)
-      throws IOException {
-    Set<ObjectId> shallowCommits = new HashSet<>(request.clientShallows);
-    shallowCommits.addAll(shallowUpdate.shallow());
-    List<Node> wants = new ArrayList<>(requestedCommits);
-    Set<ObjectId> wantedIds = new HashSet<>(peeledWants);
-    List<Node> haves = new ArrayList<>(commonCommits);
-    for (Node commit : shallowUpdate.unshallow()) {
-      haves.add(commit);
-      wants.addAll(graph.findCommits(commit.parents));
-      // As in git, the parents of a former boundary count as wants, so no filter omits them.
-      wantedIds.addAll(commit.parents);
-    }
-    List<Node> commits =
-        new CommitSelection(graph, shallowCommits, keepalive).selectCommits(wants, haves);
-    Set<Node> bases = findClientParents(commits, shallowCommits);
-    if (!shallowCommits.isEmpty() && !commits.isEmpty()) {
-      bases.addAll(haves.subList(0, Math.min(haves.size(), MAX_SHALLOW_BASE_COUNT)));
-    }
-    for (Node base : bases) {
-      keepalive.sendIfDue();
-      selection.excludeContent(base);
-    }
-    for (Node commit : commits) {
-      keepalive.sendIfDue();
-      selection.addCommit(commit, wantedIds.contains(commit));
-    }
-  }
-
-  private Set<Node> findClientParents(List<Node> commits, Set<ObjectId> shallowCommits)
-      throws IOException {
-    Set<Node> parents = new LinkedHashSet<>();
-    for (Node commit : commits) {
-      if (!shallowCommits.contains(commit)) {
-        for (ObjectId parentId : commit.parents) {
-          Node parent = graph.getCommit(parentId);
-          if (parent.clientHas) {
-            parents.add(parent);
-          }
-        }
-      }
-    }
-    return parents;
+    return new FetchPlanner(request, state, reader, graph, reachability, keepalive)
+        .planPack(peeledWants, requestedCommits, commonCommits, shallowUpdate);
   }
 }

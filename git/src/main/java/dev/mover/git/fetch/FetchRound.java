@@ -38,6 +38,7 @@ final class FetchRound {
   private final FetchRequest request;
   private final RefState state;
   private final ObjectReader reader;
+  private final ReachabilitySource reachability;
   private final PacketOutput output;
   private final PeerContinuation peers;
   private final boolean sideband;
@@ -50,12 +51,14 @@ final class FetchRound {
       FetchRequest request,
       RefState state,
       ObjectReader reader,
+      ReachabilitySource reachability,
       PacketOutput output,
       PeerContinuation peers,
       WorkingMemory requestMemory) {
     this.request = request;
     this.state = state;
     this.reader = reader;
+    this.reachability = reachability;
     this.output = output;
     this.peers = peers;
     this.requestMemory = requestMemory;
@@ -140,7 +143,8 @@ final class FetchRound {
     reader.setProgressListener(keepalive::sendIfDue);
     try {
       return Optional.ofNullable(
-          shared.trySelectContent(reader, () -> responder.selectObjects(shallowUpdate, keepalive)));
+          shared.trySelectContent(
+              reader, () -> responder.selectObjects(shallowUpdate, reachability, keepalive)));
     } catch (WorkingMemory.ShortageException e) {
       keepalive.announceWait();
       throw e;

@@ -60,6 +60,11 @@ record ObjectFilter(long blobLimitBytes, long depthLimit, int typeMask) {
     return (typeMask & (1 << type)) != 0;
   }
 
+  /** Returns whether an object's depth, and not only its type and size, decides about it. */
+  boolean dependsOnDepth() {
+    return depthLimit != 0 && depthLimit != UNLIMITED;
+  }
+
   /** Returns whether any tree or blob at {@code depth} can be included. */
   boolean includesDepth(int depth) {
     return depth < depthLimit && (includesType(OBJ_TREE) || includesType(OBJ_BLOB));

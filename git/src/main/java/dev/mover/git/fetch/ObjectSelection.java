@@ -8,19 +8,24 @@ import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 import dev.mover.git.fetch.CommitGraph.Node;
 import dev.mover.git.pack.ObjectLocation;
 import dev.mover.git.pack.ObjectReader;
-import dev.mover.git.pack.ReachabilityBitmap;
+import dev.mover.git.pack.Pack;
+import dev.mover.git.pack.ReachabilityIndex;
+import dev.mover.git.pack.ReachabilityIndex.Kind;
+import dev.mover.git.pack.ReachabilityLookup;
 import dev.mover.git.pack.TreeWalker;
+import dev.mover.git.pack.io.ByteCursor;
 import dev.mover.git.pack.object.ObjectIdTable;
 import dev.mover.git.pack.object.ObjectParser;
 import dev.mover.git.pack.write.PackSelection;
 import dev.mover.git.refs.RefRange;
 import dev.mover.git.refs.RefTable;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.Deque;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.eclipse.jgit.lib.AnyObjectId;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
@@ -33,6 +38,9 @@ final class ObjectSelection {
 
   /** The depth of a tree or blob that the client names; the filter starts below it. */
   private static final int REQUESTED_DEPTH = -1;
+
+  /** Marks a tree of the client whose entries may lack marks. */
+  private static final int UNTRAVERSED_DEPTH = 1;
 
   /** An object, and the smallest depth at which a traversal has reached it. */
   @SuppressWarnings("serial")
@@ -53,7 +61,16 @@ final class ObjectSelection {
   private final boolean isThin;
   private final TreeWalker clientWalker;
   private final TreeWalker selectionWalker;
+  private final ByteCursor indexCursor = new ByteCursor();
   private int markCount;
+  private @Nullable ReachabilityLookup index;
+  private int clientGeneration;
+
+  /** The generations up to this one are selected, filtered or excluded. */
+  private int coveredGeneration;
+
+  /** The traversal began at a commit, not at an object that the client names. */
+  private boolean isInCommit;
 
   ObjectSelection(FetchRequest request, ObjectReader reader) {
     this.reader = reader;
@@ -66,10 +83,20 @@ final class ObjectSelection {
   }
 
   PackResponse.Content createContent() throws IOException {
-    return isThin
-        ? new PackResponse.Content(
-            selection.createPlan(), clientObjects::contains, (long) markCount * BYTES_PER_MARK)
-        : new PackResponse.Content(selection.createPlan(), _ -> false, 0);
+    if (!isThin) {
+      return new PackResponse.Content(selection.createPlan(), _ -> false, 0);
+    }
+    // The predicate must not retain this selection, and several responses may share it.
+    ObjectIdTable<Mark> marks = clientObjects;
+    ReachabilityLookup lookup = clientGeneration == 0 ? null : index;
+    int generation = clientGeneration;
+    return new PackResponse.Content(
+        selection.createPlan(),
+        id ->
+            marks.contains(id)
+                || (lookup != null && lookup.isReachable(id, generation, new ByteCursor())),
+        (long) markCount * BYTES_PER_MARK
+            + (lookup == null ? 0 : lookup.getIndex().getHeapBytes()));
   }
 
   /** Adds an object that the client names, with any tags that lead to it, unless it is a commit. */
@@ -93,36 +120,100 @@ final class ObjectSelection {
 
   void addCommit(Node commit, boolean requested) throws IOException {
     if (requested || filter.includesType(OBJ_COMMIT)) {
-      selection.addObject(commit);
+      addIfAbsent(commit);
     }
+    isInCommit = true;
     selectionWalker.walkTree(commit.tree, 0);
+    isInCommit = false;
   }
 
   /**
-   * Adds the whole history of {@code tips} to an empty selection without a filter. The walk stops
-   * at the cached bitmap if the first tip descends from the bitmap's tip.
-   *
-   * @param updatesBitmap whether to cache the first tip's history for later clones
+   * Adds what the filter permits of the generations up to {@code generation}, except for what is
+   * excluded. Later commits add nothing of those generations.
    */
-  void addHistory(List<Node> tips, boolean updatesBitmap, CommitGraph graph) throws IOException {
-    Node firstTip = tips.getFirst();
-    ReachabilityBitmap bitmap = ReachabilityBitmap.findCached(reader);
-    if (bitmap != null) {
-      selection.addBitmap(bitmap);
-    }
-    if (bitmap == null || !bitmap.tip().equals(firstTip)) {
-      List<Node> commits = addAncestors(List.of(firstTip), graph);
-      if (bitmap != null
-          && commits.stream().noneMatch(commit -> commit.parents.contains(bitmap.tip()))) {
-        selection.clear();
-        commits = addAncestors(List.of(firstTip), graph);
+  void addGenerations(int generation) throws IOException {
+    ReachabilityLookup lookup = Objects.requireNonNull(index);
+    coveredGeneration = generation;
+    IntPredicate isSelected =
+        value ->
+            ReachabilityIndex.getGeneration(value) > clientGeneration
+                && ReachabilityIndex.getGeneration(value) <= generation
+                && includesKind(value);
+    for (ReachabilityLookup.PackValues pack : lookup.getPacks()) {
+      int[] values = pack.values();
+      BitSet positions = new BitSet(values.length);
+      for (int position = 0; position < values.length; position++) {
+        if (isSelected.test(values[position])) {
+          positions.set(position);
+        }
       }
-      addTrees(commits);
-      if (updatesBitmap) {
-        selection.cacheBitmap(firstTip);
+      for (Mark mark : clientObjects) {
+        int position = pack.pack().findPosition(mark, indexCursor);
+        if (position >= 0) {
+          positions.clear(position);
+        }
+      }
+      if (filter.blobLimitBytes() != ObjectFilter.UNLIMITED) {
+        removeLargeBlobs(pack, positions);
+      }
+      selection.addPositions(pack.pack(), positions);
+    }
+    for (Map.Entry<ObjectId, Integer> entry : lookup.getIndex().valuesById().entrySet()) {
+      ObjectId id = entry.getKey();
+      if (isSelected.test(entry.getValue())
+          && !clientObjects.contains(id)
+          && (!ReachabilityIndex.hasKind(entry.getValue(), Kind.BLOB) || isWithinBlobLimit(id))) {
+        selection.addObject(id);
       }
     }
-    addTrees(addAncestors(tips, graph));
+  }
+
+  /** Adds a commit that the client names, which no filter omits. */
+  void addCommitUnlessExcluded(Node commit) throws IOException {
+    if (!clientObjects.contains(commit) && !isIndexed(commit, clientGeneration)) {
+      addIfAbsent(commit);
+    }
+  }
+
+  /** Excludes every object of {@code generation} or less. Precedes all other calls. */
+  void excludeGenerations(ReachabilityLookup newIndex, int generation) {
+    index = newIndex;
+    clientGeneration = generation;
+  }
+
+  /** Excludes a commit that the client has, with its trees and blobs. */
+  void excludeCommit(Node commit) throws IOException {
+    var _ = addMark(clientObjects, commit, 0);
+    excludeContent(commit);
+  }
+
+  /** Like {@link #excludeContent}, but only on the paths that {@code newCommits} change. */
+  void excludeChangedPaths(Collection<Node> clientCommits, List<Node> newCommits)
+      throws IOException {
+    if (!filter.includesDepth(0)) {
+      return;
+    }
+    ChangedPaths.ClientObjects marks =
+        new ChangedPaths.ClientObjects() {
+          @Override
+          public boolean containsObject(AnyObjectId id) {
+            return clientObjects.contains(id);
+          }
+
+          @Override
+          public void addObject(AnyObjectId id) throws IOException {
+            var _ = addMark(clientObjects, id, UNTRAVERSED_DEPTH);
+          }
+
+          @Override
+          public void addWholeTree(AnyObjectId id) throws IOException {
+            clientWalker.walkTree(id, 0);
+          }
+        };
+    new ChangedPaths(reader, marks)
+        .compareRoots(
+            clientCommits.stream().map(commit -> commit.tree).toList(),
+            newCommits.stream().map(commit -> commit.tree).toList());
   }
 
   /** Adds the annotated tags whose targets are in the pack. */
@@ -142,28 +233,36 @@ final class ObjectSelection {
     }
   }
 
-  /**
-   * Adds the commits that are reachable from {@code tips} and absent; returns them newest first.
-   */
-  private List<Node> addAncestors(List<Node> tips, CommitGraph graph) throws IOException {
-    List<Node> commits = new ArrayList<>();
-    Deque<ObjectId> pending = new ArrayDeque<>(tips);
-    while (!pending.isEmpty()) {
-      ObjectId id = pending.remove();
-      if (!selection.containsObject(id)) {
-        selection.addObject(id);
-        commits.add(graph.getCommit(id));
-        pending.addAll(commits.getLast().parents);
-      }
+  private boolean includesKind(int value) {
+    if (ReachabilityIndex.hasKind(value, Kind.BLOB)) {
+      return filter.includesDepth(0) && filter.includesType(OBJ_BLOB);
     }
-    commits.sort(Comparator.comparingLong(commit -> -commit.timeSeconds));
-    return commits;
+    return ReachabilityIndex.hasKind(value, Kind.TREE)
+        ? filter.includesDepth(0) && filter.includesType(OBJ_TREE)
+        : filter.includesType(OBJ_COMMIT);
   }
 
-  private void addTrees(List<Node> commits) throws IOException {
-    for (Node commit : commits) {
-      selectionWalker.walkTree(commit.tree, 0);
+  /** Reads the headers in the order of the file. */
+  private void removeLargeBlobs(ReachabilityLookup.PackValues pack, BitSet positions)
+      throws IOException {
+    Pack.ReverseIndex order = reader.getReverseIndex(pack.pack());
+    for (int rank = 0; rank < pack.values().length; rank++) {
+      int position = order.getPosition(rank);
+      if (positions.get(position)
+          && ReachabilityIndex.hasKind(pack.values()[position], Kind.BLOB)
+          && reader.readSizeBytes(pack.pack(), order.getOffset(rank)) >= filter.blobLimitBytes()) {
+        positions.clear(position);
+      }
     }
+  }
+
+  private boolean isWithinBlobLimit(AnyObjectId id) throws IOException {
+    return filter.blobLimitBytes() == ObjectFilter.UNLIMITED
+        || reader.readSizeBytes(reader.locateObject(id)) < filter.blobLimitBytes();
+  }
+
+  private boolean isIndexed(AnyObjectId id, int maxGeneration) throws IOException {
+    return index != null && index.isReachable(id, maxGeneration, indexCursor);
   }
 
   /** Adds {@code id} while it is a tag, and returns the first object that is not one. */
@@ -183,21 +282,22 @@ final class ObjectSelection {
   }
 
   private @Nullable ObjectLocation visitClientEntry(AnyObjectId id, int type) throws IOException {
-    return addMark(clientObjects, id, 0) && type == OBJ_TREE ? reader.locateObject(id) : null;
+    return !isIndexed(id, clientGeneration) && addMark(clientObjects, id, 0) && type == OBJ_TREE
+        ? reader.locateObject(id)
+        : null;
   }
 
   private @Nullable ObjectLocation visitEntry(AnyObjectId id, int type, int depth)
       throws IOException {
-    if (!filter.includesDepth(depth) || clientObjects.contains(id)) {
+    if (!filter.includesDepth(depth)
+        || clientObjects.contains(id)
+        || (isInCommit && isIndexed(id, coveredGeneration))) {
       return null;
     }
     if (type == OBJ_TREE) {
       return visitTree(id, depth);
     }
-    if (filter.includesType(OBJ_BLOB)
-        && !selection.containsObject(id)
-        && (filter.blobLimitBytes() == ObjectFilter.UNLIMITED
-            || reader.readSizeBytes(reader.locateObject(id)) < filter.blobLimitBytes())) {
+    if (filter.includesType(OBJ_BLOB) && !selection.containsObject(id) && isWithinBlobLimit(id)) {
       selection.addObject(id);
     }
     return null;

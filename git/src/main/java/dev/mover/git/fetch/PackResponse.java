@@ -9,8 +9,6 @@ import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.runtime.time.Deadline;
 import java.io.IOException;
 import java.util.Optional;
-import java.util.function.Predicate;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +31,7 @@ final class PackResponse implements AutoCloseable {
    * @param receiverHas selects the bases that a thin pack may omit
    * @param predicateBytes the heap that {@code receiverHas} retains
    */
-  record Content(PackPlan plan, Predicate<ObjectId> receiverHas, long predicateBytes) {}
+  record Content(PackPlan plan, PackWriter.ReceiverObjects receiverHas, long predicateBytes) {}
 
   private final ObjectReader reader;
   private final MemoryAccount account;

@@ -34,12 +34,15 @@ public final class UploadPackService {
   private RefState state;
 
   private final ObjectReader reader;
+  private final ReachabilitySource reachability;
   private final PeerContinuation peers;
 
   /** A request cannot be read twice, so the gateway replays one for which this cannot grow. */
   private final WorkingMemory requestMemory;
 
-  public UploadPackService(RefState state, ObjectReader reader, ReadFallback fallback) {
+  public UploadPackService(
+      RefState state, ObjectReader reader, ReachabilitySource reachability, ReadFallback fallback) {
+    this.reachability = reachability;
     this.state = state;
     this.reader = reader;
     this.peers = new PeerContinuation(fallback);
@@ -144,6 +147,6 @@ public final class UploadPackService {
   }
 
   private FetchRound createRound(FetchRequest request, PacketOutput output) {
-    return new FetchRound(request, state, reader, output, peers, requestMemory);
+    return new FetchRound(request, state, reader, reachability, output, peers, requestMemory);
   }
 }

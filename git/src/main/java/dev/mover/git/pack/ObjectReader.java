@@ -226,14 +226,17 @@ public final class ObjectReader implements AutoCloseable {
 
   /** Never verifies the entry, because a size filter would then read the blobs that it omits. */
   public long readSizeBytes(ObjectLocation location) throws IOException {
-    EntryHeader header =
-        EntryHeader.read(dataCursor, location.pack().getData(), getOffset(location));
+    return readSizeBytes(location.pack(), getOffset(location));
+  }
+
+  public long readSizeBytes(Pack pack, long offset) throws IOException {
+    EntryHeader header = EntryHeader.read(dataCursor, pack.getData(), offset);
     if (!header.isDelta()) {
       return header.sizeBytes();
     }
     byte[] prefix = new byte[Delta.MAX_HEADER_BYTES];
     dataCursor.inflate(resetInflater(), prefix, prefix.length);
-    return new Delta(prefix, location.pack().getData()).getResultBytes();
+    return new Delta(prefix, pack.getData()).getResultBytes();
   }
 
   /** Follows annotated tags and returns the first object that is not one. */
@@ -364,9 +367,18 @@ public final class ObjectReader implements AutoCloseable {
   /** Reads the header of an entry, and leaves {@code cursor} at its compressed data. */
   public EntryHeader readHeader(PackData pack, long offset, ByteCursor cursor) throws IOException {
     if (verifiesEntries && pack instanceof Pack indexed && indexed.hasGitIndex()) {
-      indexed.verifyEntry(offset, getReverseIndex(indexed), cursor, indexCursor);
+      Pack.ReverseIndex order = getReverseIndex(indexed);
+      return readHeader(indexed, order, order.findRank(offset), cursor);
     }
     return EntryHeader.read(cursor, pack.getData(), offset);
+  }
+
+  public EntryHeader readHeader(Pack pack, Pack.ReverseIndex order, int rank, ByteCursor cursor)
+      throws IOException {
+    if (verifiesEntries && pack.hasGitIndex()) {
+      pack.verifyEntry(rank, order, cursor, indexCursor);
+    }
+    return EntryHeader.read(cursor, pack.getData(), order.getOffset(rank));
   }
 
   private void reserveObject(PackData pack, long sizeBytes) throws IOException {

@@ -39,7 +39,7 @@ public final class Pack implements PackData {
 
   private final AtomicInteger missCount = new AtomicInteger();
   private volatile @Nullable CachedValue<ObjectIdFilter> filter;
-  private volatile @Nullable CachedValue<ReachabilityBitmap> bitmap;
+  private volatile @Nullable ObjectId indexId;
 
   private Pack(
       ByteSource data, ByteSource index, int objectCount, long idTableStart, int bytesPerId) {
@@ -176,11 +176,11 @@ public final class Pack implements PackData {
     return cursor.readInt();
   }
 
-  /** Checks the entry at {@code offset} against the CRC-32 that the index records for it. */
+  /** Checks the entry at {@code rank} against the CRC-32 that the index records for it. */
   public void verifyEntry(
-      long offset, ReverseIndex order, ByteCursor dataCursor, ByteCursor indexCursor)
+      int rank, ReverseIndex order, ByteCursor dataCursor, ByteCursor indexCursor)
       throws IOException {
-    int rank = order.findRank(offset);
+    long offset = order.getOffset(rank);
     int expectedChecksum = getEntryChecksum(order.getPosition(rank), indexCursor);
     dataCursor.seek(data, offset);
     if (dataCursor.computeChecksum(order.getOffset(rank + 1)) != expectedChecksum) {
@@ -209,14 +209,16 @@ public final class Pack implements PackData {
     return idTableStart != 0;
   }
 
-  @Nullable ReachabilityBitmap findBitmap() {
-    return findValue(bitmap);
-  }
-
-  public void cacheBitmap(ReachabilityBitmap newBitmap) {
-    bitmap =
-        CachedValue.create(
-            newBitmap, Math.max(newBitmap.getHeapBytes(), CachedValue.MIN_EVICTABLE_BYTES));
+  /** Returns the SHA-1 trailer of a git index, which identifies the position of every object. */
+  ObjectId getIndexId() throws IOException {
+    ObjectId id = indexId;
+    if (id == null) {
+      ByteCursor cursor = new ByteCursor();
+      cursor.seek(index, index.getSizeBytes() - TRAILER_BYTES);
+      id = ObjectId.fromRaw(cursor.readRawId());
+      indexId = id;
+    }
+    return id;
   }
 
   public ReverseIndex getReverseIndex() throws IOException {
@@ -245,6 +247,8 @@ public final class Pack implements PackData {
 
   /** The pack's entries in offset order. */
   public final class ReverseIndex {
+    private static final int NEAR_RANK_COUNT = 8;
+
     private final long[] entries;
 
     private ReverseIndex(long[] entries) {
@@ -252,7 +256,20 @@ public final class Pack implements PackData {
     }
 
     public int findRank(long offset) throws IOException {
-      int found = Arrays.binarySearch(entries, offset << POSITION_BITS);
+      return findRankBetween(0, objectCount, offset);
+    }
+
+    /** Like {@link #findRank}, for the base of the entry at {@code rank}, which is usually near. */
+    public int findRankBefore(int rank, long offset) throws IOException {
+      int distance = NEAR_RANK_COUNT;
+      while (distance < rank && getOffset(rank - distance) > offset) {
+        distance *= NEAR_RANK_COUNT;
+      }
+      return findRankBetween(Math.max(0, rank - distance), rank, offset);
+    }
+
+    private int findRankBetween(int startRank, int endRank, long offset) throws IOException {
+      int found = Arrays.binarySearch(entries, startRank, endRank, offset << POSITION_BITS);
       int rank = found >= 0 ? found : -found - 1;
       if (rank == objectCount || getOffset(rank) != offset) {
         throw data.createFormatError("no entry starts at offset " + offset);

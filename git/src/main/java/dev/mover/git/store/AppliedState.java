@@ -182,7 +182,7 @@ final class AppliedState {
               .plus(RefDigests.hashHead(next.headTarget()));
     }
     if (updates.isEmpty()
-        || !next.equals(previous.withRefs(refs))
+        || !next.policy().equals(previous.policy())
         || updates.stream().anyMatch(update -> update.name().startsWith(Constants.R_TAGS))) {
       packBaseVersion = version;
     }

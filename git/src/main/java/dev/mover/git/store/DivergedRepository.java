@@ -134,7 +134,8 @@ record DivergedRepository(Path directory) implements DivergedReplica {
         ? Optional.empty()
         : Optional.of(
             RepositorySnapshot.open(
-                new AppliedState.View(state.withRefs(sealedRefs.get()), view.reader())));
+                new AppliedState.View(state.withRefs(sealedRefs.get()), view.reader()),
+                ReachabilityFile.locate(directory)));
   }
 
   private ForeignObjects openForeignObjects(Consumer<String> problems) throws IOException {

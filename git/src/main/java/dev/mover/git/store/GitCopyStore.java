@@ -54,6 +54,7 @@ final class GitCopyStore implements CopyStore {
   private final MemoryAccount account;
   private final AppliedState applied;
   private final Flusher flusher;
+  private final ReachabilityStore reachability;
 
   /**
    * How the ref files differed from the flushed digest at open, or null. Such a replica follows the
@@ -72,6 +73,7 @@ final class GitCopyStore implements CopyStore {
     this.directory = files.getDirectory();
     this.applied = new AppliedState(state, files.getPacks(), account);
     this.flusher = new Flusher(files, applied, account);
+    this.reachability = new ReachabilityStore(applied, ReachabilityFile.locate(directory));
     this.mismatch = mismatch;
   }
 
@@ -89,6 +91,7 @@ final class GitCopyStore implements CopyStore {
   public long getHeapBytes() {
     RepositoryState state = applied.getState();
     return OVERHEAD_BYTES
+        + reachability.getHeapBytes()
         + state.refState().refs().getHeapBytes()
         + state.refState().reflog().toBytes().size()
         + state.packs().stream().mapToLong(pack -> pack.pack().getHeapBytes()).sum();
@@ -148,7 +151,7 @@ final class GitCopyStore implements CopyStore {
   public void read(InputStream request, OutputStream response, ReadFallback fallback)
       throws IOException {
     try (AppliedState.View view = openView()) {
-      new UploadPackService(view.state().refState(), view.reader(), fallback)
+      new UploadPackService(view.state().refState(), view.reader(), reachability, fallback)
           .serveRead(request, response);
     } catch (UncheckedIOException e) {
       throw e.getCause();
@@ -189,7 +192,7 @@ final class GitCopyStore implements CopyStore {
     if (applied.getState().getMemoryPackBytes() > MAX_SNAPSHOT_MEMORY_BYTES) {
       flush();
     }
-    return RepositorySnapshot.open(openView());
+    return RepositorySnapshot.open(openView(), ReachabilityFile.locate(directory));
   }
 
   @Override
@@ -268,7 +271,12 @@ final class GitCopyStore implements CopyStore {
   @Override
   public void runMaintenance(boolean pinned) throws IOException {
     checkIntact();
-    flusher.runMaintenance(pinned);
+    reachability.runMaintenance(pinned, () -> flusher.runMaintenance(pinned));
+  }
+
+  @Override
+  public boolean needsMaintenance() {
+    return reachability.needsMaintenance();
   }
 
   @Override
@@ -318,6 +326,7 @@ final class GitCopyStore implements CopyStore {
   /** Opens the files that current readers may still need. */
   @Override
   public void close() {
+    reachability.close();
     applied.close();
     for (ChunkedFile file : PackDirectory.listFiles(applied.getState().packs())) {
       try {

@@ -67,6 +67,7 @@ final class RepositoryRestore {
   private final Map<StoredPack, Pack> inlinePacks = new HashMap<>();
 
   private @Nullable SpoolingRefPager refPager;
+  private boolean hasReachabilityIndex;
 
   RepositoryRestore(RepositoryFiles files, SnapshotSource source, boolean isReversible) {
     this.files = files;
@@ -174,6 +175,9 @@ final class RepositoryRestore {
           .fetchPacks(selectPacks(state.packs(), id -> !completePackIds.contains(id)), heldPackIds);
       packs.verifySizes(state.packs());
     }
+    if (hasReachabilityIndex) {
+      ReachabilityFile.locate(files.getDirectory()).fetchIfAbsent(source);
+    }
     state = proveConnectivity(state, ignoresProof);
     Failpoints.reach("git.restore.packsReceived");
     return state;
@@ -215,6 +219,7 @@ final class RepositoryRestore {
       }
       ByteStreams.exhaust(input);
       completePackIds.addAll(inlineIds);
+      hasReachabilityIndex = header.getHasReachabilityIndex();
       return state;
     }
   }

@@ -41,19 +41,23 @@ final class RepositorySnapshot implements CopySnapshot {
 
   private final AppliedState.View view;
   private final RepositoryState state;
+  private final ReachabilityFile reachability;
 
   /** Each file by its name and by its content id. */
   private final Supplier<Map<ByteString, ChunkedFile>> files = Suppliers.memoize(this::indexFiles);
 
   private boolean closed;
 
-  private RepositorySnapshot(AppliedState.View view, RepositoryState state) {
+  private RepositorySnapshot(
+      AppliedState.View view, RepositoryState state, ReachabilityFile reachability) {
+    this.reachability = reachability;
     this.view = view;
     this.state = state;
   }
 
   /** Takes ownership of {@code view}. */
-  static RepositorySnapshot open(AppliedState.View view) throws IOException {
+  static RepositorySnapshot open(AppliedState.View view, ReachabilityFile reachability)
+      throws IOException {
     RepositoryState state = view.state();
     try {
       PackMerge merge =
@@ -61,7 +65,7 @@ final class RepositorySnapshot implements CopySnapshot {
               state,
               MergePolicy.selectForSnapshot(state, MAX_INLINE_BYTES),
               RepositorySnapshot::mergeInMemory);
-      return new RepositorySnapshot(view, state.withMerge(merge));
+      return new RepositorySnapshot(view, state.withMerge(merge), reachability);
     } catch (IOException e) {
       view.close();
       throw e;
@@ -78,6 +82,7 @@ final class RepositorySnapshot implements CopySnapshot {
         case ENTRY ->
             EntryExchange.serveRequest(
                 Lists.transform(state.packs(), StoredPack::pack), request.getEntry(), response);
+        case REACHABILITY_INDEX -> reachability.copyTo(response);
         case REQUEST_NOT_SET -> throw new InvalidRequestException("unknown snapshot request");
       }
     } catch (UncheckedIOException e) {
@@ -155,6 +160,7 @@ final class RepositorySnapshot implements CopySnapshot {
     SnapshotHeader.newBuilder()
         .setManifest(state.toManifest())
         .setRefCount(refs.getRefCount())
+        .setHasReachabilityIndex(hasLargePacks() && reachability.getSizeBytes() > 0)
         .addAllInlinePackIds(Lists.transform(inlinePacks, pack -> pack.record().getId()))
         .build()
         .writeDelimitedTo(buffer);
@@ -171,6 +177,10 @@ final class RepositorySnapshot implements CopySnapshot {
     for (ChunkedFile.Chunk chunk : PackDirectory.listChunks(inlinePacks)) {
       chunk.copyTo(response);
     }
+  }
+
+  private boolean hasLargePacks() {
+    return state.packs().stream().mapToLong(StoredPack::getSizeBytes).sum() > MAX_INLINE_BYTES;
   }
 
   /** Returns all missing packs or none, because only pieces are sent once for all receivers. */

@@ -1,6 +1,7 @@
 package dev.mover.storage.replica;
 
 import com.google.protobuf.ByteString;
+import dev.mover.protocol.namespace.Copies;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.ReadFallback;
@@ -47,6 +48,15 @@ public final class ReplicaReader {
     } finally {
       directoryLock.releaseShared();
     }
+  }
+
+  /** Returns whether a current copy has derived data to store, such as that of a read. */
+  boolean needsMaintenance() {
+    CopyStore store = files.findOpenStore();
+    return store != null
+        && store.needsMaintenance()
+        && Copies.isCurrent(replica.getRecord())
+        && replica.getFault().isEmpty();
   }
 
   /** See {@link CopyStore#findResponseBaseVersion}. */

@@ -59,6 +59,11 @@ public interface CopyStore extends ClientAccess, ReplicaChecks, ReplicaRepairs, 
    */
   void runMaintenance(boolean pinned) throws IOException;
 
+  /** Returns whether {@link #runMaintenance} has work that no flush has caused. Does not block. */
+  default boolean needsMaintenance() {
+    return false;
+  }
+
   /**
    * Releases memory and file descriptors without flushing. No other call is in progress, except
    * reads that {@link #keepsReadsAfterClose} allows, and reads whose response is about to throw.

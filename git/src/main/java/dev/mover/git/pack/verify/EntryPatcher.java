@@ -104,7 +104,7 @@ public final class EntryPatcher {
     ByteCursor dataCursor = new ByteCursor();
     for (int rank = 0; rank < pack.getObjectCount(); rank++) {
       try {
-        pack.verifyEntry(order.getOffset(rank), order, dataCursor, indexCursor);
+        pack.verifyEntry(rank, order, dataCursor, indexCursor);
       } catch (CorruptCopyException _) {
         ranks.add(rank);
       }

@@ -89,7 +89,8 @@ final class DeltaRebaser {
         : null;
   }
 
-  private int findBase(int index, EntryHeader firstHeader) throws IOException {
+  /** Returns the index of a written entry, or -1. Has the contract of {@link #createDelta}. */
+  int findBase(int index, EntryHeader firstHeader) throws IOException {
     if (descendants == null) {
       descendants = new long[getSlotCount(plan.getObjectCount())];
     }

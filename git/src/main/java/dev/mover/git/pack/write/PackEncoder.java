@@ -3,6 +3,7 @@ package dev.mover.git.pack.write;
 import dev.mover.git.pack.PackData;
 import dev.mover.git.pack.object.GitObject;
 import dev.mover.runtime.BulkOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -25,6 +26,7 @@ public final class PackEncoder extends BulkOutputStream {
   private final byte[] scratch = new byte[16];
   private @Nullable Deflater deflater;
   private long position;
+  private boolean computesChecksums = true;
 
   /** {@code position} is the offset in the pack of the first byte written. */
   public PackEncoder(OutputStream output, long position) {
@@ -53,6 +55,11 @@ public final class PackEncoder extends BulkOutputStream {
     objects.forEach(object -> object.copyRawTo(index));
     objects.forEach(object -> index.putInt(Math.toIntExact(object.getOffset())));
     return index.array();
+  }
+
+  /** Saves the work for {@link #getEntryChecksum}, which only an index needs. */
+  void disableChecksums() {
+    computesChecksums = false;
   }
 
   public long getPosition() {
@@ -96,6 +103,15 @@ public final class PackEncoder extends BulkOutputStream {
     compressed.finish();
   }
 
+  /** Returns {@code data} compressed, and writes nothing. */
+  byte[] deflate(byte[] data) throws IOException {
+    ByteArrayOutputStream deflated = new ByteArrayOutputStream(data.length / 2 + 64);
+    DeflaterOutputStream compressed = new DeflaterOutputStream(deflated, resetDeflater(), 4096);
+    compressed.write(data);
+    compressed.finish();
+    return deflated.toByteArray();
+  }
+
   /** Returns the stream for the object's content. Its {@code finish} ends the entry. */
   public DeflaterOutputStream beginWholeObject(int type, long sizeBytes, int bufferBytes)
       throws IOException {
@@ -104,18 +120,24 @@ public final class PackEncoder extends BulkOutputStream {
   }
 
   DeflaterOutputStream openDeflater(int bufferBytes) {
+    return new DeflaterOutputStream(this, resetDeflater(), bufferBytes);
+  }
+
+  private Deflater resetDeflater() {
     if (deflater == null) {
       deflater = new Deflater(Deflater.BEST_SPEED);
     } else {
       deflater.reset();
     }
-    return new DeflaterOutputStream(this, deflater, bufferBytes);
+    return deflater;
   }
 
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
     output.write(bytes, offset, length);
-    entryChecksum.update(bytes, offset, length);
+    if (computesChecksums) {
+      entryChecksum.update(bytes, offset, length);
+    }
     position += length;
   }
 

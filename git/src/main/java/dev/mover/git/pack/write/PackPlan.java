@@ -8,6 +8,7 @@ import dev.mover.git.pack.io.ByteCursor;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -51,6 +52,17 @@ public final class PackPlan {
       }
       storedBytes += order.getOffset(rank + 1) - order.getOffset(rank);
       keys[entryCount++] = encodeKey(Objects.requireNonNull(packIndexes.get(pack)), rank);
+    }
+
+    void addEntries(Pack pack, BitSet positions) throws IOException {
+      Pack.ReverseIndex order = reader.getReverseIndex(pack);
+      int packIndex = Objects.requireNonNull(packIndexes.get(pack));
+      for (int rank = 0; rank < pack.getObjectCount(); rank++) {
+        if (positions.get(order.getPosition(rank))) {
+          storedBytes += order.getOffset(rank + 1) - order.getOffset(rank);
+          keys[entryCount++] = encodeKey(packIndex, rank);
+        }
+      }
     }
 
     PackPlan build() {

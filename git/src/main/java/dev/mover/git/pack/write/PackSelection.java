@@ -3,17 +3,14 @@ package dev.mover.git.pack.write;
 import dev.mover.git.pack.ObjectLocation;
 import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.Pack;
-import dev.mover.git.pack.ReachabilityBitmap;
 import dev.mover.git.pack.io.ByteCursor;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import org.eclipse.jgit.lib.AnyObjectId;
 import org.eclipse.jgit.lib.MutableObjectId;
-import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +24,16 @@ public final class PackSelection {
 
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
+  /**
+   * A key of the plan, its copy while it is sorted, and the reverse index that the reader keeps.
+   */
+  private static final int BYTES_PER_POSITION = 3 * Long.BYTES;
+
+  private record PositionSet(Pack pack, BitSet positions) {}
+
   private final ObjectReader reader;
+  private final ByteCursor indexCursor = new ByteCursor();
+  private final List<PositionSet> positionSets = new ArrayList<>(0);
   private final List<Pack> packs = new ArrayList<>();
   private final IdentityHashMap<Pack, Integer> packIndexes = new IdentityHashMap<>(4);
 
@@ -35,7 +41,6 @@ public final class PackSelection {
   private long[] slots = new long[16];
 
   private int objectCount;
-  private int reservedCount;
 
   /** Most tests for an object are followed by its addition, which needs the same lookup. */
   private final MutableObjectId lastId = new MutableObjectId();
@@ -49,7 +54,8 @@ public final class PackSelection {
   public boolean containsObject(AnyObjectId id) throws IOException {
     lastId.fromObjectId(id);
     lastLocation = reader.findObject(id);
-    return lastLocation != null && slots[findSlot(encodeSlot(lastLocation))] != 0;
+    return lastLocation != null
+        && (slots[findSlot(encodeSlot(lastLocation))] != 0 || isInPositionSet(id, lastLocation));
   }
 
   /**
@@ -63,55 +69,24 @@ public final class PackSelection {
     return location;
   }
 
-  /** Adds the objects of {@link ReachabilityBitmap#findCached}. */
-  public void addBitmap(ReachabilityBitmap bitmap) throws IOException {
-    // A walk would have detected a damaged id, which a delta's header may repeat.
-    reader.verifyIndexes();
-    for (int index = 0; index < bitmap.packs().size(); index++) {
-      BitSet positions = bitmap.positions().get(index);
-      for (int position = -1; (position = positions.nextSetBit(position + 1)) >= 0; ) {
-        addLocation(new ObjectLocation(bitmap.packs().get(index), position));
-      }
+  /** Takes {@code positions}, which are objects of {@code pack} that the selection lacks. */
+  public void addPositions(Pack pack, BitSet positions) throws IOException {
+    if (!positions.isEmpty()) {
+      // A walk would have detected a damaged id, which a delta's header may repeat.
+      reader.verifyIndexes();
+      reader.getMemory().reserveBytes((long) positions.cardinality() * BYTES_PER_POSITION);
+      var _ = getPackIndex(pack);
+      positionSets.add(new PositionSet(pack, positions));
     }
-    for (ObjectId id : bitmap.otherIds()) {
-      addLocation(reader.locateObject(id));
-    }
-  }
-
-  /** Caches this selection, which must be exactly what is reachable from {@code tip}. */
-  public void cacheBitmap(ObjectId tip) throws IOException {
-    List<Pack> bitmapPacks = ReachabilityBitmap.selectPacks(reader);
-    if (bitmapPacks.isEmpty()) {
-      return;
-    }
-    List<BitSet> positions = bitmapPacks.stream().map(_ -> new BitSet()).toList();
-    List<ObjectId> otherIds = new ArrayList<>();
-    ByteCursor cursor = new ByteCursor();
-    for (long slot : slots) {
-      if (slot != 0) {
-        ObjectLocation location = decodeSlot(slot);
-        int packIndex = bitmapPacks.indexOf(location.pack());
-        if (packIndex >= 0) {
-          positions.get(packIndex).set(location.position());
-        } else {
-          otherIds.add(location.pack().getId(location.position(), cursor));
-        }
-      }
-    }
-    bitmapPacks
-        .getLast()
-        .cacheBitmap(new ReachabilityBitmap(tip.copy(), bitmapPacks, positions, otherIds));
-  }
-
-  /** Removes every object. The memory stays reserved for later ones. */
-  public void clear() {
-    Arrays.fill(slots, 0);
-    objectCount = 0;
   }
 
   /** Returns the compact form of the selection, which does not refer to this object. */
   public PackPlan createPlan() throws IOException {
-    PackPlan.Builder plan = new PackPlan.Builder(reader, packs, objectCount);
+    int positionCount = positionSets.stream().mapToInt(set -> set.positions().cardinality()).sum();
+    PackPlan.Builder plan = new PackPlan.Builder(reader, packs, objectCount + positionCount);
+    for (PositionSet set : positionSets) {
+      plan.addEntries(set.pack(), set.positions());
+    }
     for (long slot : slots) {
       if (slot != 0) {
         ObjectLocation location = decodeSlot(slot);
@@ -121,16 +96,27 @@ public final class PackSelection {
     return plan.build();
   }
 
+  /** A set may have another occurrence of the object than the reader finds. */
+  private boolean isInPositionSet(AnyObjectId id, ObjectLocation location) throws IOException {
+    for (PositionSet set : positionSets) {
+      int position =
+          set.pack().equals(location.pack())
+              ? location.position()
+              : set.pack().findPosition(id, indexCursor);
+      if (position >= 0 && set.positions().get(position)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void addLocation(ObjectLocation location) throws IOException {
     long value = encodeSlot(location);
     int index = findSlot(value);
     if (slots[index] != 0) {
       return;
     }
-    if (objectCount == reservedCount) {
-      reader.getMemory().reserveBytes(BYTES_PER_OBJECT);
-      reservedCount++;
-    }
+    reader.getMemory().reserveBytes(BYTES_PER_OBJECT);
     slots[index] = value;
     if (++objectCount > slots.length / 2) {
       growSlots();
@@ -142,14 +128,16 @@ public final class PackSelection {
   }
 
   private long encodeSlot(ObjectLocation location) {
-    int packIndex =
-        packIndexes.computeIfAbsent(
-            location.pack(),
-            pack -> {
-              packs.add(pack);
-              return packs.size() - 1;
-            });
-    return 1 + (((long) packIndex << Integer.SIZE) | location.position());
+    return 1 + (((long) getPackIndex(location.pack()) << Integer.SIZE) | location.position());
+  }
+
+  private int getPackIndex(Pack pack) {
+    return packIndexes.computeIfAbsent(
+        pack,
+        _ -> {
+          packs.add(pack);
+          return packs.size() - 1;
+        });
   }
 
   /** Returns the index of {@code value}, or of the free slot where it belongs. */

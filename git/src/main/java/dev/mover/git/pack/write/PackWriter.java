@@ -22,7 +22,6 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
 import java.util.zip.DeflaterOutputStream;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
@@ -37,6 +36,11 @@ public final class PackWriter {
   public static final int OFFSET_BYTES_PER_OBJECT = Long.BYTES;
 
   private static final int NO_ENTRY = -1;
+  private static final int BLOCK_BYTES = 16 << 10;
+  private static final int MAX_CACHED_OBJECT_BYTES = 1 << 20;
+
+  /** One response adds at most this much to the cache. */
+  private static final int MAX_CACHED_BYTES = 32 << 20;
 
   /**
    * Supplies the rest of a pack after a stored entry has turned out to be damaged or unreadable.
@@ -53,6 +57,12 @@ public final class PackWriter {
         throws IOException;
   }
 
+  /** The bases that a thin pack may omit. */
+  @FunctionalInterface
+  public interface ReceiverObjects {
+    boolean containsObject(ObjectId id) throws IOException;
+  }
+
   /** A merge, which may choose any occurrence of an object and needs an index of its output. */
   interface Indexer {
     @Nullable ObjectLocation findChosenEntry(ObjectId id);
@@ -65,7 +75,7 @@ public final class PackWriter {
 
   private final ObjectReader reader;
   private final PackPlan plan;
-  private final Predicate<ObjectId> receiverHas;
+  private final ReceiverObjects receiverHas;
   private final BitSet writtenEntries;
   private final DeltaRebaser rebaser;
   private final ByteCursor dataCursor = new ByteCursor();
@@ -75,6 +85,7 @@ public final class PackWriter {
   private final long @Nullable [] offsets;
 
   private @Nullable Indexer indexer;
+  private long cachedBytes;
 
   /** The output ends with part of an entry, so nothing can continue it. */
   private boolean insideEntry;
@@ -86,7 +97,7 @@ public final class PackWriter {
    * @param receiverHas selects the bases that a thin pack may omit
    */
   public PackWriter(
-      ObjectReader reader, PackPlan plan, boolean offsetDeltas, Predicate<ObjectId> receiverHas) {
+      ObjectReader reader, PackPlan plan, boolean offsetDeltas, ReceiverObjects receiverHas) {
     this.reader = reader;
     this.plan = plan;
     this.receiverHas = receiverHas;
@@ -102,9 +113,14 @@ public final class PackWriter {
   /** Writes the pack and returns its SHA-1 trailer. */
   public byte[] writePack(OutputStream output, EntryFallback fallback) throws IOException {
     MessageDigest checksum = Constants.newMessageDigest();
-    OutputStream content = new DigestOutputStream(output, checksum);
+    // The checksum and the framing are much faster for a block than for each header and entry.
+    BlockOutput content =
+        new BlockOutput(
+            new DigestOutputStream(output, checksum),
+            (int) Math.min(plan.getStoredBytes() + PackData.HEADER_BYTES, BLOCK_BYTES));
     content.write(PackEncoder.encodePackHeader(plan.getObjectCount()));
     writeEntries(content, fallback);
+    content.drainBuffer();
     byte[] trailer = checksum.digest();
     output.write(trailer);
     return trailer;
@@ -113,6 +129,9 @@ public final class PackWriter {
   /** Writes only the entries. Delta offsets are relative, so they are valid anywhere in a pack. */
   public void writeEntries(OutputStream output, EntryFallback fallback) throws IOException {
     try (PackEncoder encoder = new PackEncoder(output, PackData.HEADER_BYTES)) {
+      if (indexer == null) {
+        encoder.disableChecksums();
+      }
       for (int index = 0; index < plan.getObjectCount(); index++) {
         int unwrittenBase = writtenEntries.get(index) ? NO_ENTRY : tryWriteEntry(index, encoder);
         if (unwrittenBase != NO_ENTRY) {
@@ -158,11 +177,11 @@ public final class PackWriter {
     Pack pack = plan.getPack(index);
     int rank = plan.getRank(index);
     Pack.ReverseIndex order = reader.getReverseIndex(pack);
-    EntryHeader header = reader.readHeader(pack, order.getOffset(rank), dataCursor);
+    EntryHeader header = reader.readHeader(pack, order, rank, dataCursor);
     ObjectId baseId = header.baseId();
     int base = NO_ENTRY;
     if (header.baseOffset() >= 0) {
-      int baseRank = order.findRank(header.baseOffset());
+      int baseRank = order.findRankBefore(rank, header.baseOffset());
       base = plan.findIndex(pack, baseRank);
       baseId = base == NO_ENTRY || offsets == null ? readId(pack, baseRank) : null;
     }
@@ -172,10 +191,11 @@ public final class PackWriter {
     if (base != NO_ENTRY && !writtenEntries.get(base)) {
       return base;
     }
-    boolean baseUnavailable = baseId != null && base == NO_ENTRY && !receiverHas.test(baseId);
+    boolean baseUnavailable =
+        baseId != null && base == NO_ENTRY && !receiverHas.containsObject(baseId);
     long offset = encoder.getPosition();
     if (baseUnavailable) {
-      writeDecodedEntry(decodeEntry(index, header), encoder);
+      writeWithNewBase(index, header, encoder);
     } else {
       insideEntry = true;
       writeHeader(header.type(), header.sizeBytes(), base, baseId, encoder);
@@ -184,6 +204,48 @@ public final class PackWriter {
     insideEntry = false;
     recordEntry(index, offset, encoder.getEntryChecksum());
     return NO_ENTRY;
+  }
+
+  private void writeWithNewBase(int index, EntryHeader header, PackEncoder encoder)
+      throws IOException {
+    Pack pack = plan.getPack(index);
+    if (indexer != null || reader.readSizeBytes(pack, header.offset()) > MAX_CACHED_OBJECT_BYTES) {
+      writeDecodedEntry(decodeEntry(index, header), encoder);
+      return;
+    }
+    int base = rebaser.findBase(index, header);
+    Pack basePack = base == NO_ENTRY ? null : plan.getPack(base);
+    EncodedEntry.Key key =
+        new EncodedEntry.Key(
+            pack.getData().getId(),
+            header.offset(),
+            basePack == null ? 0 : basePack.getData().getId(),
+            basePack == null ? 0 : reader.getReverseIndex(basePack).getOffset(plan.getRank(base)));
+    EncodedEntry entry = EncodedEntry.findCached(key);
+    if (entry == null) {
+      entry = encodeEntry(key, reader.readEntry(pack, header.offset()), base, encoder);
+      if (reader.isResponseInWorkPool()) {
+        reader.beginResponse();
+      }
+    }
+    ObjectId baseId =
+        entry.isDelta && basePack != null ? readId(basePack, plan.getRank(base)) : null;
+    insideEntry = true;
+    writeHeader(entry.type, entry.inflatedBytes, entry.isDelta ? base : NO_ENTRY, baseId, encoder);
+    encoder.write(entry.deflated);
+  }
+
+  private EncodedEntry encodeEntry(
+      EncodedEntry.Key key, GitObject whole, int base, PackEncoder encoder) throws IOException {
+    DeltaRebaser.NewDelta delta = base == NO_ENTRY ? null : rebaser.encodeDelta(base, whole);
+    byte[] data = delta == null ? whole.content() : delta.instructions();
+    EncodedEntry entry =
+        new EncodedEntry(key, whole.type(), delta != null, data.length, encoder.deflate(data));
+    cachedBytes += entry.deflated.length;
+    if (cachedBytes <= MAX_CACHED_BYTES) {
+      entry.addToCache();
+    }
+    return entry;
   }
 
   private DecodedEntry decodeEntry(int index, EntryHeader header) throws IOException {

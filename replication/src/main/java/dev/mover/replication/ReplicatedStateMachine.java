@@ -102,4 +102,9 @@ public interface ReplicatedStateMachine<R> {
   default boolean isDamaged() {
     return false;
   }
+
+  /** Returns whether redo costs so much that a close should end with a checkpoint. */
+  default boolean needsCheckpointAtClose() {
+    return false;
+  }
 }

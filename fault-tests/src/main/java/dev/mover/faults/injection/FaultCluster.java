@@ -1,5 +1,8 @@
 package dev.mover.faults.injection;
 
+import dev.mover.rpc.client.GroupClient;
+import dev.mover.protocol.HandoverRequest;
+import dev.mover.rpc.service.StorageMethods;
 import com.google.common.collect.ImmutableList;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.Empty;
@@ -188,6 +191,17 @@ public final class FaultCluster implements Closeable {
         GroupMethods.GET_STATUS,
         Empty.getDefaultInstance(),
         STATUS_TIMEOUT);
+  }
+
+  public void handOverLeadership(String leaderId, String targetId) throws IOException {
+    rpcClient.call(
+        cluster.getNode(leaderId).getConfig().listenAddress(),
+        StorageMethods.HAND_OVER_LEADERSHIP,
+        HandoverRequest.newBuilder()
+            .setTerm(getGroupStatus(leaderId).getTerm())
+            .setTargetNodeId(targetId)
+            .build(),
+        GroupClient.FAILOVER_TIMEOUT);
   }
 
   /** Returns the responsive member that claims leadership in the highest term. */

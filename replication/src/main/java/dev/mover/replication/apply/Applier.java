@@ -1,5 +1,6 @@
 package dev.mover.replication.apply;
 
+
 import com.google.common.base.Preconditions;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
@@ -64,6 +65,9 @@ public final class Applier<R> implements Closeable {
   private volatile long applyStartNanos;
   private volatile boolean isBehindLeaderLog;
   private volatile boolean isTransferring;
+
+  /** The apply thread has ended between two entries, and no checkpoint is running. */
+  private volatile boolean hasEndedNormally;
 
   /** Counts consecutive failures. Confined to the apply thread. */
   private int failedTransferCount;
@@ -198,7 +202,7 @@ public final class Applier<R> implements Closeable {
 
   @Override
   public void close() {
-    wakeUp();
+ wakeUp();
     Thread started = thread;
     if (started != null) {
       Uninterruptibles.joinUninterruptibly(started, CLOSE_TIMEOUT);
@@ -206,6 +210,13 @@ public final class Applier<R> implements Closeable {
     RpcException failure =
         new RpcException(RpcException.Status.UNAVAILABLE, "the member has stopped");
     waiters.values().forEach(waiter -> waiter.completeExceptionally(failure));
+    }
+
+  /** Follows {@link #close}. A checkpoint that takes too long ends with the process, as in a crash. */
+  public void runFinalCheckpoint() throws IOException {
+    if (hasEndedNormally && stateMachine.needsCheckpointAtClose()) {
+      checkpointer.runFinalCheckpoint(appliedIndex, CLOSE_TIMEOUT);
+    }
   }
 
   private void runLoop() throws IOException {
@@ -219,10 +230,8 @@ public final class Applier<R> implements Closeable {
         applyEntry(entry);
       }
       if (entries.isEmpty()) {
-        var _ = Uninterruptibles.tryAcquireUninterruptibly(wakeups, IDLE_INTERVAL);
-      }
-    }
-    checkpointer.awaitCompletion();
+        var _ = Uninterruptibles.tryAcquireUninterruptibly(wakeups, IDLE_INTERVAL); } } checkpointer.awaitCompletion();
+ hasEndedNormally = true;
   }
 
   private void applyEntry(StoredEntry entry) throws IOException {

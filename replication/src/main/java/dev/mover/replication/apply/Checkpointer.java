@@ -1,5 +1,7 @@
 package dev.mover.replication.apply;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.replication.ReplicatedStateMachine;
 import dev.mover.replication.context.Lifecycle;
@@ -87,6 +89,17 @@ final class Checkpointer {
           }
           completionListener.run();
         });
+  }
+
+  /** Follows the end of the apply thread. The checkpoint may outlast {@code timeout}. */
+  void runFinalCheckpoint(long appliedIndex, Duration timeout) throws IOException {
+    if (appliedIndex > durableIndex) {
+      requestCheckpoint();
+      startIfDue(appliedIndex);
+      if (Uninterruptibles.tryAcquireUninterruptibly(idle, timeout)) {
+        idle.release();
+      }
+    }
   }
 
   void awaitCompletion() {

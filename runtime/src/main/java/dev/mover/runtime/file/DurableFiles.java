@@ -259,11 +259,11 @@ public final class DurableFiles {
   /** Returns empty only if {@code path} does not exist. */
   public static Optional<BasicFileAttributes> findAttributes(Path path, LinkOption... options)
       throws IOException {
-    try {
-      return Optional.of(Files.readAttributes(path, BasicFileAttributes.class, options));
-    } catch (NoSuchFileException e) {
-      return Optional.empty();
-    }
+    // Unlike Files.readAttributes, this creates no exception for an absent file.
+    return Optional.ofNullable(
+        path.getFileSystem()
+            .provider()
+            .readAttributesIfExists(path, BasicFileAttributes.class, options));
   }
 
   /** Returns the absolute parent directory of {@code path}, which must not be the root. */

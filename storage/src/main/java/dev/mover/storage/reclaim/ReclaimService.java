@@ -35,8 +35,7 @@ public final class ReclaimService {
   private final NamespaceGroup group;
   private final ReportCollector inspections;
   private final NamespaceLocator namespaces;
-  private final Map<NamespaceCommand, CompletableFuture<CommandResult>> runningReclaims =
-      new ConcurrentHashMap<>();
+  private final SharedCalls<NamespaceCommand, CommandResult> reclaims;
 
   /** The read-backs in these namespaces share one connection. */
   private final Set<String> upgradedNamespaces = ConcurrentHashMap.newKeySet();
@@ -46,28 +45,13 @@ public final class ReclaimService {
     this.group = group;
     this.inspections = inspections;
     this.namespaces = namespaces;
+ reclaims = new SharedCalls<>(group, this::checkAndPropose);
   }
 
   /** Concurrent calls with an equal {@code request} share one result. */
   public CommandResult reclaimCopy(NamespaceCommand request) throws IOException {
-    CompletableFuture<CommandResult> result = new CompletableFuture<>();
-    CompletableFuture<CommandResult> running = runningReclaims.putIfAbsent(request, result);
-    if (running == null) {
-      try {
-        result.complete(checkAndPropose(request));
-      } catch (IOException | RuntimeException e) {
-        result.completeExceptionally(e);
-      } finally {
-        runningReclaims.remove(request);
-      }
-    }
-    try {
-      return Objects.requireNonNullElse(running, result).join();
-    } catch (CompletionException e) {
-      Throwables.throwIfInstanceOf(Objects.requireNonNull(e.getCause()), IOException.class);
-      throw e;
-    }
-  }
+    return reclaims.awaitResponse(request);
+ }
 
   private CommandResult checkAndPropose(NamespaceCommand request) throws IOException {
     CopyId id = request.getCopy();
@@ -84,7 +68,9 @@ public final class ReclaimService {
     if (!prediction.getRejection().isEmpty()) {
       return prediction;
     }
-    Optional<String> defect =
+    // After a handover, only the successor could use the read-back.
+ group.checkLeader();
+ Optional<String> defect =
         CurrentCopyCheck.findRejection(request.getReclaim(), route -> readBackCopy(id, route));
     if (defect.isPresent()) {
       return createRejection(record, defect.get());

@@ -48,12 +48,16 @@ public final class ReportCollector {
   private final RequestBatcher<InspectRequest, InspectResponse> deletionBatcher =
       createBatcher(DELETION_INTERVAL);
 
+  /** A new leader of the old copy's namespace joins the read-back that its predecessor began. */
+  private final SharedCalls<InspectRequest, InspectResponse> readBacks;
+
   public ReportCollector(
       NamespaceGroup group, NamespaceState state, ReplicaSet replicas, DiskTasks diskTasks) {
     this.diskTasks = diskTasks;
     this.group = group;
     this.state = state;
     this.replicas = replicas;
+ readBacks = new SharedCalls<>(group, this::readBackLargeCopy);
   }
 
   /** Each member first applies everything committed before the call. */
@@ -65,9 +69,14 @@ public final class ReportCollector {
           state.getRecords().getRecord(request.getCopy()).getState() == CopyState.DELETED;
       return (isDeleted ? deletionBatcher : checkBatcher).sendRequest(request);
     }
-    if (request.getAcceptsWalkResults()
-        && Copies.isCurrent(state.getRecords().getRecord(request.getCopy()))
-        && group.getStatus().featureLevel() >= FeatureLevel.RELEASE_0_4) {
+    boolean isReadBack =
+        request.getAcceptsWalkResults()
+            && Copies.isCurrent(state.getRecords().getRecord(request.getCopy()));
+    return isReadBack ? readBacks.awaitResponse(request) : inspectLargeCopy(request);
+  }
+
+  private InspectResponse readBackLargeCopy(InspectRequest request) throws IOException {
+    if (group.getStatus().featureLevel() >= FeatureLevel.RELEASE_0_4) {
       // A member that the move left out may still be copying, and the others would read in vain.
       InspectResponse presence = inspectCopies(List.of(request), Walk.NO_CHECK).getFirst();
       if (presence.getReportsList().stream()
@@ -75,6 +84,10 @@ public final class ReportCollector {
         return presence;
       }
     }
+    return inspectLargeCopy(request);
+  }
+
+  private InspectResponse inspectLargeCopy(InspectRequest request) throws IOException {
     InspectResponse response = inspectCopies(List.of(request), Walk.DEFERRED).getFirst();
     List<ReplicaReport> reports =
         SharedWalks.completeReports(

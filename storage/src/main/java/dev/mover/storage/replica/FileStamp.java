@@ -1,5 +1,9 @@
 package dev.mover.storage.replica;
 
+import dev.mover.runtime.file.SparseFiles;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import com.google.common.collect.ImmutableSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -22,10 +26,20 @@ import java.time.Instant;
  *
  * @param isSettled every change time was older than the file system's clock. Otherwise a write in
  *     the same clock tick could leave it unchanged, so the files must be read again
+ * @param coversContent the hash also includes every byte, because a write may set no change time
  */
-public record FileStamp(HashCode hash, boolean isSettled) {
+public record FileStamp(HashCode hash, boolean isSettled, boolean coversContent) {
   /** The stamp of a directory that is absent or cannot be listed. It matches no files. */
-  public static final FileStamp UNKNOWN = new FileStamp(HashCode.fromInt(0), false);
+  public static final FileStamp UNKNOWN = new FileStamp(HashCode.fromInt(0), false, false);
+
+  /**
+   * Without writeback, a read maps a page as writable, so a write to it sets no change time. An
+   * overlay may hide such a file system.
+   */
+  private static final ImmutableSet<String> MEMORY_FILE_SYSTEMS =
+      ImmutableSet.of("tmpfs", "ramfs", "overlay");
+
+  private static final Map<Object, String> FILE_SYSTEMS_BY_DEVICE = new ConcurrentHashMap<>();
 
   /** The longest tick of the kernel's coarse clock. */
   private static final Duration CLOCK_TICK = Duration.ofMillis(10);
@@ -45,12 +59,24 @@ public record FileStamp(HashCode hash, boolean isSettled) {
       Uninterruptibles.sleepUninterruptibly(CLOCK_TICK);
       isSettled = isOlder(tree, readClock(tree.directory()));
     }
-    return new FileStamp(hashTree(tree), isSettled);
+    boolean coversContent = MEMORY_FILE_SYSTEMS.contains(getFileSystemType(tree.directory()));
+    return new FileStamp(hashTree(tree, coversContent), isSettled, coversContent);
   }
 
   /** Returns whether {@code tree}, whose directory may have been renamed, has the stamped files. */
-  public boolean matches(FileTree tree) {
-    return hash.equals(hashTree(tree));
+  public boolean matches(FileTree tree) throws IOException {
+    return hash.equals(hashTree(tree, coversContent));
+  }
+
+  /** Reads the mount table once for each device. */
+  static String getFileSystemType(Path path) throws IOException {
+    Object device = Files.getAttribute(path, "unix:dev");
+    String type = FILE_SYSTEMS_BY_DEVICE.get(device);
+    if (type == null) {
+      type = Files.getFileStore(path).type();
+      FILE_SYSTEMS_BY_DEVICE.put(device, type);
+    }
+    return type;
   }
 
   private static boolean isOlder(FileTree tree, FileTime clock) {
@@ -64,7 +90,7 @@ public record FileStamp(HashCode hash, boolean isSettled) {
     return (FileTime) Files.getAttribute(directory, "unix:ctime");
   }
 
-  private static HashCode hashTree(FileTree tree) {
+  private static HashCode hashTree(FileTree tree, boolean coversContent) throws IOException {
     Hasher hasher = Hashing.sha256().newHasher();
     for (FileTree.Entry entry : tree.entries()) {
       hasher.putString(entry.path() + "\0", UTF_8).putBoolean(entry.isDirectory());
@@ -73,6 +99,9 @@ public record FileStamp(HashCode hash, boolean isSettled) {
             .putLong(entry.inode())
             .putLong(entry.sizeBytes())
             .putLong(entry.changeTime().to(NANOSECONDS));
+      }
+      if (coversContent && entry.isRegularFile()) {
+        SparseFiles.hashContent(tree.getPath(entry), hasher);
       }
     }
     return hasher.hash();

@@ -105,7 +105,7 @@ public final class VolumeStamp {
   /** Returns whether the file system of {@code path} is known to record every write in a stamp. */
   public static boolean supportsStamps(Path path) {
     try {
-      return STAMPED_FILE_SYSTEMS.contains(Files.getFileStore(path).type());
+      return STAMPED_FILE_SYSTEMS.contains(FileStamp.getFileSystemType(path));
     } catch (IOException e) {
       // Without a stamp, the sweep reads the blocks.
       return false;

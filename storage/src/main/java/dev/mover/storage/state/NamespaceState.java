@@ -336,6 +336,12 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     return missingReplicas.listCopyIds();
   }
 
+  /** Redo opens every replica that was changed since the checkpoint. */
+  @Override
+  public boolean needsCheckpointAtClose() {
+    return diskSpace.isWritable();
+  }
+
   /** No repair starts on a full disk. */
   @Override
   public boolean isFetchingData() {

@@ -1,5 +1,16 @@
 package dev.mover.storage.replica;
 
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.CREATE;
+import org.junit.jupiter.api.io.TempDirFactory;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import java.nio.channels.FileChannel;
+import java.nio.ByteBuffer;
+import java.lang.foreign.ValueLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.Arena;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.protocol.CopyRecord;
@@ -15,6 +26,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class FileStampTest {
+  static final class TmpfsFactory implements TempDirFactory {
+    @Override
+    public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext extension)
+        throws IOException {
+      return Files.createTempDirectory(Path.of("/dev/shm"), "mover-test");
+    }
+  }
+
   @TempDir Path root;
   private Path directory;
   private Path file;
@@ -42,10 +61,27 @@ final class FileStampTest {
     for (int writeIndex = 0; writeIndex < 20; writeIndex++) {
       FileStamp stamp = FileStamp.take(FileTree.read(directory));
 
-      Files.writeString(file, "%05d".formatted(writeIndex), StandardOpenOption.WRITE);
+      Files.writeString(file, "%05d".formatted(writeIndex), WRITE);
       Files.setLastModifiedTime(file, modificationTime);
 
       assertThat(stamp.matches(FileTree.read(directory))).isFalse();
+    }
+  }
+
+  @Test
+  void writeThroughAMappingOnTmpfsChangesTheStamp(@TempDir(factory = TmpfsFactory.class) Path tmpfs)
+      throws IOException {
+    long offset = 1L << 36;
+    try (FileChannel channel = FileChannel.open(tmpfs.resolve("sparse"), CREATE, READ, WRITE);
+        Arena arena = Arena.ofConfined()) {
+      channel.write(ByteBuffer.wrap(new byte[] {1}), offset);
+      FileStamp stamp = FileStamp.take(FileTree.read(tmpfs));
+      assertThat(stamp.matches(FileTree.read(tmpfs))).isTrue();
+
+      MemorySegment page = channel.map(FileChannel.MapMode.READ_WRITE, offset, 1, arena);
+      page.set(ValueLayout.JAVA_BYTE, 0, (byte) (page.get(ValueLayout.JAVA_BYTE, 0) + 1));
+
+      assertThat(stamp.matches(FileTree.read(tmpfs))).isFalse();
     }
   }
 

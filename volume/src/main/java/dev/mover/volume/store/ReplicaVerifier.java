@@ -19,6 +19,9 @@ import java.util.TreeSet;
  * sums, and group sums against the digest. An instance serves one verification.
  */
 final class ReplicaVerifier {
+  /** So few are read on the calling thread, whose admission as a sweep's check covers them. */
+  private static final int MAX_SERIAL_GROUP_COUNT = 4;
+
   private static final int MAX_REPORTED_RANGES = 32;
 
   private final VolumeReplica replica;
@@ -53,8 +56,14 @@ final class ReplicaVerifier {
 
   /** Skips {@code tornChunks}, the sums of their groups, and the digest. */
   void verifyChunksOutside(RangeSet<Long> tornChunks) throws IOException {
-    BulkTasks.runAll(
-        files.findOccupiedGroups().stream().iterator(), group -> verifyGroup(group, tornChunks));
+    BitSet groups = files.findOccupiedGroups();
+    if (groups.cardinality() <= MAX_SERIAL_GROUP_COUNT) {
+      for (int group : groups.stream().toArray()) {
+        verifyGroup(group, tornChunks);
+      }
+    } else {
+      BulkTasks.runAll(groups.stream().iterator(), group -> verifyGroup(group, tornChunks));
+    }
     if (!mismatches.isEmpty()) {
       throw new CorruptCopyException(
           "%s: the data of %d chunks does not match their hashes, first at %s"

@@ -39,11 +39,12 @@ final class DrainReclaimer {
   static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   private static final Logger LOG = LoggerFactory.getLogger(DrainReclaimer.class);
-  private static final long MIN_RETRY_DELAY_MILLIS = 1_000;
+  private static final long MIN_RETRY_DELAY_MILLIS = 250;
+  private static final long HEALTH_RETRY_DELAY_MILLIS = 1_000;
   private static final long MAX_RETRY_DELAY_MILLIS = Duration.ofHours(1).toMillis();
 
-  /** An attempt may read the whole copy. */
-  private static final int RETRY_DELAY_FACTOR = 2;
+  /** The deletion follows the end of an obstacle by at most a third of that obstacle's duration. */
+  private static final double RETRY_DELAY_FACTOR = 4.0 / 3;
 
   /** A listing finds the moves that another coordinator has finished. */
   private static final Duration MIN_LISTING_INTERVAL = Duration.ofSeconds(10);
@@ -64,7 +65,7 @@ final class DrainReclaimer {
     }
   }
 
-  /** {@code retryDelayMillis} follows if this attempt keeps the copy. */
+  /** At least {@code retryDelayMillis} follows if this attempt keeps the copy. */
   private record Attempt(OldCopy copy, long dueAtMillis, long retryDelayMillis) {}
 
   private final ClusterAccess cluster;
@@ -202,7 +203,7 @@ final class DrainReclaimer {
       trackedMoveIds.remove(copy.moveId());
     } else if (health.findMissingReport(copy.demand().namespace()).isPresent()) {
       // That keeps every old copy, and waiting for its end needs no call.
-      long dueAtMillis = System.currentTimeMillis() + MIN_RETRY_DELAY_MILLIS;
+      long dueAtMillis = System.currentTimeMillis() + HEALTH_RETRY_DELAY_MILLIS;
       attempts.add(new Attempt(copy, dueAtMillis, attempt.retryDelayMillis()));
     } else {
       var _ =
@@ -218,12 +219,13 @@ final class DrainReclaimer {
 
   private void runAttempt(Attempt attempt, @Nullable MoveOutcome outcome) {
     OptionalLong eligibleAtMillis = OptionalLong.of(Long.MAX_VALUE);
+    Stopwatch duration = Stopwatch.createStarted();
     try {
       eligibleAtMillis = reclaimCopy(attempt.copy(), outcome);
     } catch (IOException e) {
       LOG.debug("move_id={} cannot reclaim its old copy", attempt.copy().moveId(), e);
     } finally {
-      finishAttempt(attempt, eligibleAtMillis);
+      finishAttempt(attempt, eligibleAtMillis, duration.elapsed());
     }
   }
 
@@ -263,18 +265,20 @@ final class DrainReclaimer {
         : OptionalLong.of(procedure.getRevisit().atMillis());
   }
 
-  private synchronized void finishAttempt(Attempt attempt, OptionalLong eligibleAtMillis) {
+  private synchronized void finishAttempt(
+      Attempt attempt, OptionalLong eligibleAtMillis, Duration duration) {
     if (eligibleAtMillis.isEmpty()) {
       trackedMoveIds.remove(attempt.copy().moveId());
       return;
     }
     long nowMillis = System.currentTimeMillis();
-    long delayMillis = attempt.retryDelayMillis();
+    // An attempt may read the whole copy.
+    long delayMillis = Math.max(attempt.retryDelayMillis(), duration.toMillis());
     long atMillis = eligibleAtMillis.getAsLong();
     attempts.add(
         new Attempt(
             attempt.copy(),
             atMillis > nowMillis && atMillis != Long.MAX_VALUE ? atMillis : nowMillis + delayMillis,
-            Math.min(delayMillis * RETRY_DELAY_FACTOR, MAX_RETRY_DELAY_MILLIS)));
+            Math.min((long) (delayMillis * RETRY_DELAY_FACTOR), MAX_RETRY_DELAY_MILLIS)));
   }
 }

@@ -1,8 +1,5 @@
 package dev.mover.faults.injection;
 
-import dev.mover.rpc.client.GroupClient;
-import dev.mover.protocol.HandoverRequest;
-import dev.mover.rpc.service.StorageMethods;
 import com.google.common.collect.ImmutableList;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.Empty;
@@ -12,8 +9,11 @@ import dev.mover.cli.cluster.LaunchOptions;
 import dev.mover.cli.cluster.LocalCluster;
 import dev.mover.cli.cluster.LocalNode;
 import dev.mover.protocol.GroupStatus;
+import dev.mover.protocol.HandoverRequest;
+import dev.mover.rpc.client.GroupClient;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.service.GroupMethods;
+import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.config.NodeConfig;
 import dev.mover.runtime.config.NodeRole;
 import dev.mover.runtime.failure.Failpoints;

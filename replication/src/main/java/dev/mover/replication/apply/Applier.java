@@ -1,6 +1,5 @@
 package dev.mover.replication.apply;
 
-
 import com.google.common.base.Preconditions;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
@@ -202,7 +201,7 @@ public final class Applier<R> implements Closeable {
 
   @Override
   public void close() {
- wakeUp();
+    wakeUp();
     Thread started = thread;
     if (started != null) {
       Uninterruptibles.joinUninterruptibly(started, CLOSE_TIMEOUT);
@@ -210,9 +209,11 @@ public final class Applier<R> implements Closeable {
     RpcException failure =
         new RpcException(RpcException.Status.UNAVAILABLE, "the member has stopped");
     waiters.values().forEach(waiter -> waiter.completeExceptionally(failure));
-    }
+  }
 
-  /** Follows {@link #close}. A checkpoint that takes too long ends with the process, as in a crash. */
+  /**
+   * Follows {@link #close}. A checkpoint that takes too long ends with the process, as in a crash.
+   */
   public void runFinalCheckpoint() throws IOException {
     if (hasEndedNormally && stateMachine.needsCheckpointAtClose()) {
       checkpointer.runFinalCheckpoint(appliedIndex, CLOSE_TIMEOUT);
@@ -230,8 +231,11 @@ public final class Applier<R> implements Closeable {
         applyEntry(entry);
       }
       if (entries.isEmpty()) {
-        var _ = Uninterruptibles.tryAcquireUninterruptibly(wakeups, IDLE_INTERVAL); } } checkpointer.awaitCompletion();
- hasEndedNormally = true;
+        var _ = Uninterruptibles.tryAcquireUninterruptibly(wakeups, IDLE_INTERVAL);
+      }
+    }
+    checkpointer.awaitCompletion();
+    hasEndedNormally = true;
   }
 
   private void applyEntry(StoredEntry entry) throws IOException {

@@ -1,7 +1,6 @@
 package dev.mover.replication.apply;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.time.Duration;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.replication.ReplicatedStateMachine;
 import dev.mover.replication.context.Lifecycle;
@@ -10,6 +9,7 @@ import dev.mover.runtime.config.Settings;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 

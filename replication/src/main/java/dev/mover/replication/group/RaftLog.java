@@ -371,9 +371,10 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
     applier.close();
     proposals.failAll();
     if (current != null) {
-      current.tasks().forEach(PeriodicTask::close); }
- applier.runFinalCheckpoint();
- context.store().close();
+      current.tasks().forEach(PeriodicTask::close);
+    }
+    applier.runFinalCheckpoint();
+    context.store().close();
   }
 
   private static void validateStore(LogStore store, RaftOptions options, long durableIndex)

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileSystemException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -259,11 +260,19 @@ public final class DurableFiles {
   /** Returns empty only if {@code path} does not exist. */
   public static Optional<BasicFileAttributes> findAttributes(Path path, LinkOption... options)
       throws IOException {
-    // Unlike Files.readAttributes, this creates no exception for an absent file.
-    return Optional.ofNullable(
-        path.getFileSystem()
-            .provider()
-            .readAttributesIfExists(path, BasicFileAttributes.class, options));
+    try {
+      // Unlike Files.readAttributes, this creates no exception for an absent file.
+      return Optional.ofNullable(
+          path.getFileSystem()
+              .provider()
+              .readAttributesIfExists(path, BasicFileAttributes.class, options));
+    } catch (FileSystemException e) {
+      // An ancestor may be a file.
+      if (Files.notExists(path, options)) {
+        return Optional.empty();
+      }
+      throw e;
+    }
   }
 
   /** Returns the absolute parent directory of {@code path}, which must not be the root. */

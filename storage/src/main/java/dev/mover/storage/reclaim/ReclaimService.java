@@ -1,6 +1,5 @@
 package dev.mover.storage.reclaim;
 
-import com.google.common.base.Throwables;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
@@ -19,12 +18,8 @@ import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.service.StorageMethods;
 import dev.mover.storage.peer.NamespaceGroup;
 import java.io.IOException;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -45,13 +40,13 @@ public final class ReclaimService {
     this.group = group;
     this.inspections = inspections;
     this.namespaces = namespaces;
- reclaims = new SharedCalls<>(group, this::checkAndPropose);
+    reclaims = new SharedCalls<>(group, this::checkAndPropose);
   }
 
   /** Concurrent calls with an equal {@code request} share one result. */
   public CommandResult reclaimCopy(NamespaceCommand request) throws IOException {
     return reclaims.awaitResponse(request);
- }
+  }
 
   private CommandResult checkAndPropose(NamespaceCommand request) throws IOException {
     CopyId id = request.getCopy();
@@ -69,8 +64,8 @@ public final class ReclaimService {
       return prediction;
     }
     // After a handover, only the successor could use the read-back.
- group.checkLeader();
- Optional<String> defect =
+    group.checkLeader();
+    Optional<String> defect =
         CurrentCopyCheck.findRejection(request.getReclaim(), route -> readBackCopy(id, route));
     if (defect.isPresent()) {
       return createRejection(record, defect.get());

@@ -57,7 +57,7 @@ public final class ReportCollector {
     this.group = group;
     this.state = state;
     this.replicas = replicas;
- readBacks = new SharedCalls<>(group, this::readBackLargeCopy);
+    readBacks = new SharedCalls<>(group, this::readBackLargeCopy);
   }
 
   /** Each member first applies everything committed before the call. */

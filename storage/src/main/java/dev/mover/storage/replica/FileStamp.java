@@ -1,23 +1,23 @@
 package dev.mover.storage.replica;
 
-import dev.mover.runtime.file.SparseFiles;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import com.google.common.collect.ImmutableSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.runtime.file.FileTree;
+import dev.mover.runtime.file.SparseFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * A hash of the names in a directory tree and of each file's inode, size and change time. Every

@@ -4,7 +4,6 @@ import com.google.common.collect.ImmutableSet;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.ResourceKind;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -47,7 +47,8 @@ final class SharedCalls<Q, R> {
     Failpoints.reach("storage.awaitSharedCall");
     while (true) {
       try {
-        return Uninterruptibles.getUninterruptibly(response, LEADERSHIP_CHECK_INTERVAL);
+        return Objects.requireNonNull(
+            Uninterruptibles.getUninterruptibly(response, LEADERSHIP_CHECK_INTERVAL));
       } catch (ExecutionException e) {
         Throwable cause = Objects.requireNonNull(e.getCause());
         Throwables.throwIfUnchecked(cause);

@@ -93,7 +93,8 @@ class RestoreTest extends RepositoryFixture {
           .isEqualTo(written.state())
           .isEqualTo(repository.store.getVersionedDigest());
     }
-    assertThat(new GitClient(renamed).runScript("git fsck --strict --no-dangling && git tag").lines())
+    assertThat(
+            new GitClient(renamed).runScript("git fsck --strict --no-dangling && git tag").lines())
         .hasSize(tagCount);
   }
 

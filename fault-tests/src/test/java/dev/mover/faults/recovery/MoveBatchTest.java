@@ -38,9 +38,7 @@ final class MoveBatchTest extends RecoveryTestBase {
     runMover("drain start ns-1 --max-bandwidth 10MiB");
 
     assertDrained();
-    for (String nodeId : destination.getMemberIds()) {
-      assertThat(cluster.getFailpoints(nodeId).isReached(SINGLE_RESTORE)).as(nodeId).isFalse();
-    }
+    assertNoSingleRestore();
   }
 
   @ParameterizedTest
@@ -59,19 +57,35 @@ final class MoveBatchTest extends RecoveryTestBase {
     crashDuringDrain(source.awaitLeader(), "storage.afterCommit.SEAL");
   }
 
-  @Test
-  void memberThatHangsIsLeftOutAndCatchesUp() throws IOException {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"storage.beforeRestore", "storage.restoreTransaction.locked", BATCH_SYNCED})
+  void memberThatHangsIsLeftOutAndCatchesUp(String failpoint) throws IOException {
     String followerId = destination.awaitFollower();
-    cluster.getFailpoints(followerId).setAction(BATCH_SYNCED, Action.BLOCK);
+    cluster.getFailpoints(followerId).setAction(failpoint, Action.BLOCK);
 
     runMover("drain start ns-1 --wait");
     for (TestResource resource : resources) {
       resource.writeData(4096);
     }
-    assertThat(cluster.getFailpoints(followerId).isReached(BATCH_SYNCED)).isTrue();
-    cluster.getFailpoints(followerId).clearAction(BATCH_SYNCED);
+    assertThat(cluster.getFailpoints(followerId).isReached(failpoint)).isTrue();
+    cluster.getFailpoints(followerId).clearAction(failpoint);
 
     assertDrained();
+  }
+
+  @Test
+  void sourceMembersThatCannotServeAreSkipped() throws IOException {
+    destination.setFailpoint(SINGLE_RESTORE, Action.PASS);
+    for (String nodeId : source.getPeerIds(source.awaitFollower())) {
+      cluster.getFailpoints(nodeId).setAction("storage.serveSnapshot", Action.THROW);
+    }
+
+    // One move in each batch, so that every member is asked first for some.
+    runMover("drain start ns-1 --concurrency 1");
+
+    assertDrained();
+    assertNoSingleRestore();
   }
 
   @Test
@@ -131,6 +145,12 @@ final class MoveBatchTest extends RecoveryTestBase {
     cluster.startNode(nodeId);
 
     assertDrained();
+  }
+
+  private void assertNoSingleRestore() {
+    for (String nodeId : destination.getMemberIds()) {
+      assertThat(cluster.getFailpoints(nodeId).isReached(SINGLE_RESTORE)).as(nodeId).isFalse();
+    }
   }
 
   private void assertDrained() throws IOException {

@@ -154,7 +154,8 @@ public final class ReplicaMaintenance {
       // A move opens its source only to copy it, unless clients also write to it.
       boolean isOnlyCopied = replica.isMovingOut() && replica.getLastChangeNanos() == 0;
       if (!isOnlyCopied
-          && (compactedVersions.getOrDefault(replica, 0L) < version
+          && (compactedVersions.getOrDefault(replica, replica.getRewriter().getCompactVersion())
+                  < version
               || replica.getReader().needsMaintenance())
           && compactingReplicas.add(replica)) {
         compactedVersions.put(replica, version);

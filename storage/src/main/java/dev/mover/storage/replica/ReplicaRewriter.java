@@ -42,6 +42,7 @@ public final class ReplicaRewriter {
   private final ChangeApplier applier;
   private final ReplicaLock storeLock;
   private final Set<Runnable> preemptions = ConcurrentHashMap.newKeySet();
+  private volatile long compactVersion;
   private volatile @Nullable ReplicaHistory history;
 
   ReplicaRewriter(
@@ -149,7 +150,13 @@ public final class ReplicaRewriter {
   /** Follows the rename of durable files to the path of the locked replica. */
   void recordNewFiles(long version, long sizeBytes) {
     files.setClosedSizeBytes(sizeBytes);
+    compactVersion = version;
     state.applyTransition(current -> current.recordRepair(version));
+  }
+
+  /** Returns the version at which this process wrote the files from a whole snapshot, or 0. */
+  long getCompactVersion() {
+    return compactVersion;
   }
 
   /** Verify and later entries could not reach the files while the replica was locked. */

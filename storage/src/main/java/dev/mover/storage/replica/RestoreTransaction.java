@@ -2,6 +2,7 @@ package dev.mover.storage.replica;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import com.google.common.base.Preconditions;
 import com.google.common.io.MoreFiles;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.protocol.namespace.Copies;
@@ -16,10 +17,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +35,7 @@ public final class RestoreTransaction implements AutoCloseable {
 
   private final ReplicaContext context;
   private final Path directory;
-  private final Queue<Replica> lockedReplicas = new ConcurrentLinkedQueue<>();
+  private final Set<Replica> lockedReplicas = ConcurrentHashMap.newKeySet();
   private final Map<Replica, UnsyncedReplica> writtenReplicas = new ConcurrentHashMap<>();
 
   /** The locked replicas that may have an entry in {@link #directory}. */
@@ -56,13 +55,21 @@ public final class RestoreTransaction implements AutoCloseable {
   }
 
   /**
-   * Writes and verifies the files of {@code replica}. Thread-safe.
+   * Locks {@code replica} until {@link #close}. A member that the move then leaves behind still
+   * completes it, instead of repairing it later.
    *
    * @throws ReplicaUnavailableException if it is in use, has files or a fault, or is not STAGING
    */
-  public void writeReplica(Replica replica, SnapshotSource source) throws IOException {
+  public void addReplica(Replica replica) throws ReplicaUnavailableException {
     replica.getRewriter().lockAbsentReplica();
     lockedReplicas.add(replica);
+    context.rewrittenReplicas().add(replica);
+  }
+
+  /** Writes and verifies the files of a replica that has been added. Thread-safe. */
+  public void writeReplica(Replica replica, SnapshotSource source) throws IOException {
+    Preconditions.checkArgument(lockedReplicas.contains(replica), "the replica was not added");
+
     unrenamedReplicas.add(replica);
     ResourceSpec spec = replica.getRecord().getSpec();
     writtenReplicas.put(
@@ -109,7 +116,10 @@ public final class RestoreTransaction implements AutoCloseable {
         LOG.warn("Cannot delete {}: {}", getIncomingPath(replica), e.toString());
       }
     }
-    lockedReplicas.forEach(replica -> replica.getRewriter().unlockReplica());
+    for (Replica replica : lockedReplicas) {
+      context.rewrittenReplicas().remove(replica);
+      replica.getRewriter().unlockReplica();
+    }
   }
 
   /** After a failure, the next open would take a replica for durable although its name is not. */

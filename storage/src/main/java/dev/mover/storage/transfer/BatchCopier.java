@@ -61,6 +61,9 @@ final class BatchCopier {
   /** Returns the outcome of each copy that a majority has answered for, and none has failed. */
   Map<CopyId, BulkCopyOutcome.Copied> restoreMembers(List<WholeSnapshot> snapshots)
       throws IOException, InterruptedException {
+    if (snapshots.isEmpty()) {
+      return Map.of();
+    }
     LogStatus status = group.getStatus();
     List<NodeAddress> voters =
         status.members().stream()

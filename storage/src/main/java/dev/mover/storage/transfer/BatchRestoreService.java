@@ -18,6 +18,7 @@ import dev.mover.storage.peer.RestoreBatchResponse;
 import dev.mover.storage.peer.WholeSnapshot;
 import dev.mover.storage.replica.DiskSpace;
 import dev.mover.storage.replica.ReplicaSet;
+import dev.mover.storage.replica.ReplicaUnavailableException;
 import dev.mover.storage.replica.RestoreTransaction;
 import dev.mover.storage.spi.DirectSnapshotSource;
 import dev.mover.storage.spi.VersionedDigest;
@@ -59,8 +60,10 @@ public final class BatchRestoreService {
     if (diskSpace.hasSpaceForReplicas(snapshots.size(), request.getSizeBytes())) {
       Failpoints.reach("storage.beforeRestore");
       try (RestoreTransaction transaction = replicas.beginRestoreTransaction()) {
-        ParallelTasks.runAll(
-            snapshots, CONCURRENCY, snapshot -> writeReplica(transaction, snapshot));
+        List<WholeSnapshot> added =
+            snapshots.stream().filter(snapshot -> addReplica(transaction, snapshot)).toList();
+        Failpoints.reach("storage.restoreTransaction.locked");
+        ParallelTasks.runAll(added, CONCURRENCY, snapshot -> writeReplica(transaction, snapshot));
         transaction
             .commitReplicas()
             .forEach((replica, state) -> states.put(replica.getId(), state));
@@ -85,6 +88,16 @@ public final class BatchRestoreService {
     try (MemoryReservation _ = TransferBatch.reserveMemory(request.getSizeBytes())) {
       exchange.respond(
           restoreReplicas(request, TransferBatch.readSnapshots(exchange.getRequestBody())));
+    }
+  }
+
+  private boolean addReplica(RestoreTransaction transaction, WholeSnapshot snapshot) {
+    try {
+      transaction.addReplica(replicas.getReplica(snapshot.getCopy()));
+      return true;
+    } catch (ReplicaUnavailableException e) {
+      LOG.debug("A copy is left to its own transfer round", e);
+      return false;
     }
   }
 

@@ -189,39 +189,54 @@ final class TransferBatch {
     }
   }
 
-  /** Batches go to all members of the source, and fewer to one that answers slowly. */
-  private List<WholeSnapshot> fetchSnapshots(Map<CopyId, Round> selected) throws IOException {
-    ReadSnapshotsRequest.Builder request =
-        ReadSnapshotsRequest.newBuilder().setReceiverAddress(context.relays().getNodeAddress());
-    selected.forEach(
-        (id, round) ->
-            request.addCopiesBuilder().setId(id).setMinimumVersion(round.source.getVersion()));
+  /**
+   * Batches go to all members of the source, and fewer to one that answers slowly. The next member
+   * is asked if one omits most of its request, which is no property of single copies.
+   */
+  private List<WholeSnapshot> fetchSnapshots(Map<CopyId, Round> selected) {
+    Map<CopyId, Round> missing = new LinkedHashMap<>(selected);
+    List<WholeSnapshot> snapshots = new ArrayList<>();
     SenderSelector selector = context.relays().getSelector();
     List<String> senders =
         new ArrayList<>(
             Lists.transform(
                 context.namespaces().getMembers(sourceNamespace), NodeAddress::getAddress));
-    IOException failure = new IOException("the source's members are unknown");
     while (!senders.isEmpty()) {
       long startNanos = System.nanoTime();
-      String sender = selector.beginRequest(senders, request.getCopies(0).hashCode(), startNanos);
-      try (RpcCall<Empty> call =
-          context
-              .group()
-              .getClient()
-              .open(sender, PeerMethods.READ_SNAPSHOTS, request.build(), READ_TIMEOUT)) {
-        call.awaitResponse();
-        List<WholeSnapshot> snapshots = readSnapshots(call.getResponseBody());
-        selector.endRequest(sender, startNanos, System.nanoTime());
-        return snapshots;
-      } catch (IOException e) {
-        selector.endRequest(sender, startNanos, System.nanoTime());
+      String sender = selector.beginRequest(senders, selected.keySet().hashCode(), startNanos);
+      List<WholeSnapshot> received = callSender(sender, missing);
+      selector.endRequest(sender, startNanos, System.nanoTime());
+      snapshots.addAll(received);
+      if (2 * received.size() >= missing.size()) {
+        break;
+      }
+      received.forEach(snapshot -> missing.remove(snapshot.getCopy()));
+      senders.remove(sender);
+      if (missing.size() > 1) {
         selector.recordFailure(sender, System.nanoTime());
-        senders.remove(sender);
-        failure = e;
       }
     }
-    throw failure;
+    return snapshots;
+  }
+
+  private List<WholeSnapshot> callSender(String sender, Map<CopyId, Round> selected) {
+    ReadSnapshotsRequest.Builder request =
+        ReadSnapshotsRequest.newBuilder().setReceiverAddress(context.relays().getNodeAddress());
+    selected.forEach(
+        (id, round) ->
+            request.addCopiesBuilder().setId(id).setMinimumVersion(round.source.getVersion()));
+    try (RpcCall<Empty> call =
+        context
+            .group()
+            .getClient()
+            .open(sender, PeerMethods.READ_SNAPSHOTS, request.build(), READ_TIMEOUT)) {
+      call.awaitResponse();
+      return readSnapshots(call.getResponseBody());
+    } catch (IOException e) {
+      LOG.debug("Cannot read snapshots from {}", sender, e);
+      context.relays().getSelector().recordFailure(sender, System.nanoTime());
+      return List.of();
+    }
   }
 
   private void fetchChanges(List<Round> selected) throws IOException {

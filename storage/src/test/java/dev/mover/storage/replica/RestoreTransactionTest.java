@@ -40,11 +40,10 @@ final class RestoreTransactionTest {
   void replicaIsInvisibleAndLockedUntilTheCommit() throws IOException {
     Replica replica = stageCopy(1);
     try (RestoreTransaction transaction = replicas.beginRestoreTransaction()) {
-      transaction.writeReplica(replica, createSource(7));
+      writeReplica(transaction, replica, createSource(7));
       assertThat(replica.hasDirectory()).isFalse();
       try (RestoreTransaction other = replicas.beginRestoreTransaction()) {
-        assertThatThrownBy(() -> other.writeReplica(replica, createSource(8)))
-            .hasMessageContaining("in use");
+        assertThatThrownBy(() -> other.addReplica(replica)).hasMessageContaining("in use");
       }
 
       assertThat(transaction.commitReplicas())
@@ -59,9 +58,9 @@ final class RestoreTransactionTest {
     Replica corrupt = stageCopy(1);
     Replica intact = stageCopy(2);
     try (RestoreTransaction transaction = replicas.beginRestoreTransaction()) {
-      assertThatThrownBy(() -> transaction.writeReplica(corrupt, createSource()))
+      assertThatThrownBy(() -> writeReplica(transaction, corrupt, createSource()))
           .isInstanceOf(CorruptCopyException.class);
-      transaction.writeReplica(intact, createSource(3));
+      writeReplica(transaction, intact, createSource(3));
 
       assertThat(transaction.commitReplicas()).containsOnlyKeys(intact);
     }
@@ -78,7 +77,7 @@ final class RestoreTransactionTest {
             stageCopy(2).getRecord().toBuilder().setState(CopyState.DELETED).build(), List.of());
     try (RestoreTransaction transaction = replicas.beginRestoreTransaction()) {
       for (Replica replica : List.of(existing, discarded)) {
-        assertThatThrownBy(() -> transaction.writeReplica(replica, createSource(1)))
+        assertThatThrownBy(() -> transaction.addReplica(replica))
             .isInstanceOf(ReplicaUnavailableException.class);
       }
       assertThat(transaction.commitReplicas()).isEmpty();
@@ -89,7 +88,7 @@ final class RestoreTransactionTest {
   void memberThatFailsAfterVerifyNeedsARepair() throws IOException {
     Replica replica = stageCopy(1);
     try (RestoreTransaction transaction = replicas.beginRestoreTransaction()) {
-      transaction.writeReplica(replica, createSource(7));
+      writeReplica(transaction, replica, createSource(7));
       replicas.advanceReplica(
           replica.getRecord().toBuilder().setVersion(7).setDigest(Digest.EMPTY.toBytes()).build(),
           List.of());
@@ -99,12 +98,18 @@ final class RestoreTransactionTest {
 
   @Test
   void restartDiscardsUncommittedFiles() throws IOException {
-    replicas.beginRestoreTransaction().writeReplica(stageCopy(1), createSource(7));
+    writeReplica(replicas.beginRestoreTransaction(), stageCopy(1), createSource(7));
 
     startNode();
 
     assertThat(stageCopy(1).hasDirectory()).isFalse();
     assertThat(directory.resolve("incoming")).isEmptyDirectory();
+  }
+
+  private static void writeReplica(
+      RestoreTransaction transaction, Replica replica, SnapshotSource source) throws IOException {
+    transaction.addReplica(replica);
+    transaction.writeReplica(replica, source);
   }
 
   private Replica stageCopy(int index) {

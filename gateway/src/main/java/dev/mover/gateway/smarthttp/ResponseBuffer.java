@@ -1,5 +1,6 @@
 package dev.mover.gateway.smarthttp;
 
+import dev.mover.runtime.memory.MemoryReservation;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -17,10 +18,19 @@ import org.jspecify.annotations.Nullable;
 final class ResponseBuffer implements Closeable {
   private static final int MIN_ARRAY_BYTES = 1024;
 
+  /**
+   * A spool is written and read this many blocks at a time if there is memory, because each access
+   * costs two thread switches. With blocks of 64 KiB, that array fits one region of the heap.
+   */
+  private static final int BATCH_BLOCK_COUNT = 15;
+
   /** The memory and the disk space of one buffer. */
   interface Space {
     /** Sets the size of the reservation, if that needs no wait. Shrinking always succeeds. */
     boolean tryReserveMemory(long sizeBytes);
+
+    /** Returns memory for one reader, or null. Thread-safe. */
+    @Nullable MemoryReservation tryReserveReadBuffer(int sizeBytes);
 
     Spool createSpool();
   }
@@ -30,6 +40,10 @@ final class ResponseBuffer implements Closeable {
   private final Deque<ByteBuffer> blocks = new ArrayDeque<>();
   private byte[] partialBlock = new byte[0];
   private int partialBytes;
+
+  /** The size at which {@link #partialBlock} is stored. */
+  private int partialCapacityBytes;
+
   private long sizeBytes;
   private @Nullable Spool spool;
   private boolean isFull;
@@ -37,6 +51,7 @@ final class ResponseBuffer implements Closeable {
   ResponseBuffer(Space space, int blockBytes) {
     this.space = space;
     this.blockBytes = blockBytes;
+    partialCapacityBytes = blockBytes;
   }
 
   /** Returns whether the buffer has stopped growing for lack of space. */
@@ -60,16 +75,17 @@ final class ResponseBuffer implements Closeable {
     int index = offset;
     int end = offset + length;
     while (index < end && !isFull) {
-      int byteCount = Math.min(end - index, blockBytes - partialBytes);
+      int byteCount = Math.min(end - index, partialCapacityBytes - partialBytes);
       if (partialBlock.length < partialBytes + byteCount) {
         long arrayBytes = Math.max(2 * (sizeBytes + byteCount), MIN_ARRAY_BYTES);
-        partialBlock = Arrays.copyOf(partialBlock, (int) Math.min(arrayBytes, blockBytes));
+        partialBlock =
+            Arrays.copyOf(partialBlock, (int) Math.min(arrayBytes, partialCapacityBytes));
       }
       System.arraycopy(source, index, partialBlock, partialBytes, byteCount);
       partialBytes += byteCount;
       sizeBytes += byteCount;
       index += byteCount;
-      if (partialBytes == blockBytes) {
+      if (partialBytes == partialCapacityBytes) {
         storeBlock(overflow);
       }
     }
@@ -87,13 +103,16 @@ final class ResponseBuffer implements Closeable {
 
   void writeTo(OutputStream output) throws IOException {
     if (spool != null) {
-      spool.writeTo(output);
+      int batchBytes = BATCH_BLOCK_COUNT * blockBytes;
+      try (MemoryReservation memory = space.tryReserveReadBuffer(batchBytes)) {
+        spool.writeTo(output, memory == null ? blockBytes : batchBytes);
+      }
     }
     for (ByteBuffer block : blocks) {
       output.write(block.array(), block.arrayOffset() + block.position(), block.remaining());
     }
-    if (partialBytes > 0) {
-      output.write(partialBlock, 0, partialBytes);
+    for (int start = 0; start < partialBytes; start += blockBytes) {
+      output.write(partialBlock, start, Math.min(partialBytes - start, blockBytes));
     }
   }
 
@@ -113,20 +132,24 @@ final class ResponseBuffer implements Closeable {
       partialBlock = new byte[0];
       return;
     }
-    boolean hadMemory = blocks.size() > 1;
+    boolean isFirstStore = spool == null;
     if (spool == null) {
       spool = space.createSpool();
     }
-    while (!blocks.isEmpty() && spool.tryAppend(blocks.element().array(), 0, blockBytes)) {
+    while (!blocks.isEmpty() && tryAppendBlock(spool, blocks.element())) {
       blocks.remove();
     }
     isFull = !blocks.isEmpty();
     if (isFull) {
+      rotateBlocks(partialCapacityBytes, overflow);
       partialBlock = new byte[0];
-      rotateBlocks(blockBytes, overflow);
-    } else if (hadMemory) {
-      var _ = space.tryReserveMemory(0);
+    } else if (isFirstStore && space.tryReserveMemory((long) BATCH_BLOCK_COUNT * blockBytes)) {
+      partialCapacityBytes = BATCH_BLOCK_COUNT * blockBytes;
     }
+  }
+
+  private static boolean tryAppendBlock(Spool spool, ByteBuffer block) {
+    return spool.tryAppend(block.array(), block.arrayOffset(), block.remaining());
   }
 
   /** Passes the oldest {@code byteCount} bytes in memory through the spool. */

@@ -34,6 +34,10 @@ class Spool implements ResourceAccess.RequestBody, Closeable {
   private static final int MAX_HEAD_BYTES = 1 << 20;
   private static final int FIRST_READ_BYTES = 16 << 10;
   private static final int BUFFER_BYTES = 64 << 10;
+
+  /** The JDK copies all that remains of a write for each part that a socket accepts. */
+  private static final int MAX_WRITE_BYTES = 320 << 10;
+
   private static final int UNRESERVED_BUFFER_BYTES = 4 << 10;
 
   private final Path directory;
@@ -156,20 +160,33 @@ class Spool implements ResourceAccess.RequestBody, Closeable {
 
   @Override
   public void writeTo(OutputStream output) throws IOException {
+    writeTo(output, BUFFER_BYTES);
+  }
+
+  /** The caller has reserved a {@code bufferBytes} above the default. */
+  void writeTo(OutputStream output, int bufferBytes) throws IOException {
     output.write(head);
     if (tail != null) {
       // A failed append may have left a part of its bytes in the file.
-      writeRange(tail, startOffset, sizeBytes - head.length - startOffset, output);
-      writeRange(tail, 0, startOffset, output);
+      writeRange(tail, startOffset, sizeBytes - head.length - startOffset, output, bufferBytes);
+      writeRange(tail, 0, startOffset, output, bufferBytes);
     }
   }
 
   private static void writeRange(SpoolFile file, long offset, long length, OutputStream output)
       throws IOException {
-    byte[] buffer = new byte[(int) Math.min(length, BUFFER_BYTES)];
+    writeRange(file, offset, length, output, BUFFER_BYTES);
+  }
+
+  private static void writeRange(
+      SpoolFile file, long offset, long length, OutputStream output, int bufferBytes)
+      throws IOException {
+    byte[] buffer = new byte[(int) Math.min(length, bufferBytes)];
     InputStream content = ByteStreams.limit(file.openStream(offset), length);
     for (int byteCount; (byteCount = content.read(buffer)) > 0; ) {
-      output.write(buffer, 0, byteCount);
+      for (int start = 0; start < byteCount; start += MAX_WRITE_BYTES) {
+        output.write(buffer, start, Math.min(byteCount - start, MAX_WRITE_BYTES));
+      }
     }
   }
 

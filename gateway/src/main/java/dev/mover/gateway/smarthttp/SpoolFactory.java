@@ -201,6 +201,15 @@ public final class SpoolFactory implements UploadSpool {
     }
 
     @Override
+    public @Nullable MemoryReservation tryReserveReadBuffer(int sizeBytes) {
+      MemoryReservation buffer;
+      do {
+        buffer = getResponseAccount().tryReserve(sizeBytes);
+      } while (buffer == null && responseCache.evictFromMemory());
+      return buffer;
+    }
+
+    @Override
     public Spool createSpool() {
       return new Spool(
           directory,
@@ -209,12 +218,15 @@ public final class SpoolFactory implements UploadSpool {
           createResponseSizeCheck());
     }
 
+    private MemoryAccount getResponseAccount() {
+      return budget.getAccount(MemoryPool.GIT_RESPONSES, repository.getId());
+    }
+
     private boolean tryResizeMemory(long sizeBytes) {
       if (memory != null) {
         return memory.tryResize(sizeBytes);
       }
-      memory =
-          budget.getAccount(MemoryPool.GIT_RESPONSES, repository.getId()).tryReserve(sizeBytes);
+      memory = getResponseAccount().tryReserve(sizeBytes);
       return memory != null;
     }
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Ticker;
 import com.google.common.hash.HashCode;
 import dev.mover.protocol.CopyId;
+import dev.mover.runtime.memory.MemoryReservation;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -110,6 +111,11 @@ final class ResponseCacheTest {
       reservedBytes += sizeBytes - heldBytes;
       heldBytes = sizeBytes;
       return true;
+    }
+
+    @Override
+    public MemoryReservation tryReserveReadBuffer(int sizeBytes) {
+      return null;
     }
 
     @Override

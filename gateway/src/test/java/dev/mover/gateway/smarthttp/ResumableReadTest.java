@@ -10,6 +10,7 @@ import dev.mover.rpc.RpcException;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
+import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.runtime.time.Conditions;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -182,7 +183,7 @@ final class ResumableReadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,0,7", "3,0,7", "3,9,0", "3,9,4", "3,9,12", "4,100,0"})
+  @CsvSource({"1,0,7", "3,0,7", "3,9,0", "3,9,4", "3,9,12", "4,100,0", "1,15,17", "1,15,100"})
   void resumesAtEveryOffsetWithBlocksInMemory(int blockBytes, int memoryBytes, int spoolBytes)
       throws IOException {
     this.blockBytes = blockBytes;
@@ -273,6 +274,11 @@ final class ResumableReadTest {
           @Override
           public boolean tryReserveMemory(long sizeBytes) {
             return sizeBytes <= memoryBytes;
+          }
+
+          @Override
+          public MemoryReservation tryReserveReadBuffer(int sizeBytes) {
+            return null;
           }
 
           @Override

@@ -77,11 +77,15 @@ public class SpoolFile implements Closeable {
    * content of that range is undefined.
    */
   public void writeBytes(long position, byte[] source, int offset, int length) throws IOException {
-    for (int writtenBytes = 0; writtenBytes < length; ) {
-      long partPosition = position + writtenBytes;
-      ByteBuffer part = ByteBuffer.wrap(source, offset + writtenBytes, length - writtenBytes);
-      writtenBytes += callOnWorker(() -> writeWithinBlock(part, partPosition));
-    }
+    ByteBuffer content = ByteBuffer.wrap(source, offset, length);
+    // Two thread switches cost more than writing a block.
+    callOnWorker(
+        () -> {
+          while (content.hasRemaining()) {
+            writeWithinBlock(content, position + content.position() - offset);
+          }
+          return content;
+        });
   }
 
   /** Returns an unbuffered stream from {@code startPosition}. Closing it has no effect. */
@@ -100,8 +104,15 @@ public class SpoolFile implements Closeable {
         if (position >= sizeBytes) {
           return length == 0 ? 0 : -1;
         }
-        ByteBuffer part = ByteBuffer.wrap(target, offset, length);
-        int byteCount = callOnWorker(() -> readWithinBlock(part, position));
+        int byteCount = (int) Math.min(length, sizeBytes - position);
+        ByteBuffer part = ByteBuffer.wrap(target, offset, byteCount);
+        callOnWorker(
+            () -> {
+              while (part.hasRemaining()) {
+                readWithinBlock(part, position + part.position() - offset);
+              }
+              return part;
+            });
         position += byteCount;
         return byteCount;
       }
@@ -118,19 +129,23 @@ public class SpoolFile implements Closeable {
         });
   }
 
-  private int writeWithinBlock(ByteBuffer source, long position) throws IOException {
+  private void writeWithinBlock(ByteBuffer source, long position) throws IOException {
     Preconditions.checkArgument(
         position <= sizeBytes, "position %s exceeds sizeBytes %s", position, sizeBytes);
     int blockIndex = Math.toIntExact(position / BLOCK_BYTES);
     int blockOffset = (int) (position % BLOCK_BYTES);
     int byteCount = Math.min(source.remaining(), BLOCK_BYTES - blockOffset);
+    ByteBuffer content = source.slice(source.position(), byteCount);
+    source.position(source.position() + byteCount);
     byte[] oldBlock = readBlock(blockIndex);
-    byte[] block = Arrays.copyOf(oldBlock, Math.max(oldBlock.length, blockOffset + byteCount));
-    source.get(block, blockOffset, byteCount);
+    byte[] merged = oldBlock;
+    if (oldBlock.length > 0) {
+      merged = Arrays.copyOf(oldBlock, Math.max(oldBlock.length, blockOffset + byteCount));
+      content.get(0, merged, blockOffset, byteCount);
+    }
     try {
-      for (ByteBuffer part = ByteBuffer.wrap(block, blockOffset, byteCount);
-          part.hasRemaining(); ) {
-        channel.write(part, position - blockOffset + part.position());
+      while (content.hasRemaining()) {
+        channel.write(content, position + content.position());
       }
     } catch (IOException e) {
       if (blockOffset < oldBlock.length) {
@@ -138,46 +153,57 @@ public class SpoolFile implements Closeable {
       }
       throw e;
     }
-    retainedBlocks.replace(blockIndex, block);
+    retainedBlocks.replace(blockIndex, merged);
     blockChecksums = Ints.ensureCapacity(blockChecksums, blockIndex + 1, blockIndex);
-    blockChecksums[blockIndex] = computeChecksum(block);
+    blockChecksums[blockIndex] =
+        computeChecksum(oldBlock.length > 0 ? ByteBuffer.wrap(merged) : content.flip());
     sizeBytes = Math.max(sizeBytes, position + byteCount);
-    return byteCount;
   }
 
-  private int readWithinBlock(ByteBuffer target, long position) throws IOException {
-    byte[] block = readBlock(Math.toIntExact(position / BLOCK_BYTES));
+  private void readWithinBlock(ByteBuffer target, long position) throws IOException {
+    int blockIndex = Math.toIntExact(position / BLOCK_BYTES);
     int blockOffset = (int) (position % BLOCK_BYTES);
-    int byteCount = Math.min(target.remaining(), block.length - blockOffset);
-    target.put(block, blockOffset, byteCount);
-    return byteCount;
+    int byteCount = Math.min(target.remaining(), getBlockBytes(blockIndex) - blockOffset);
+    if (byteCount == getBlockBytes(blockIndex) && !retainedBlocks.containsKey(blockIndex)) {
+      readVerifiedBlock(blockIndex, target.slice(target.position(), byteCount));
+      target.position(target.position() + byteCount);
+    } else {
+      target.put(readBlock(blockIndex), blockOffset, byteCount);
+    }
   }
 
   /** Returns the verified content of a block, which is empty for the block after the last. */
   private byte[] readBlock(int blockIndex) throws IOException {
-    byte[] retainedBlock = retainedBlocks.get(blockIndex);
-    if (retainedBlock != null) {
-      return retainedBlock;
+    byte[] block = retainedBlocks.get(blockIndex);
+    if (block == null) {
+      block = new byte[getBlockBytes(blockIndex)];
+      readVerifiedBlock(blockIndex, ByteBuffer.wrap(block));
     }
+    return block;
+  }
+
+  private void readVerifiedBlock(int blockIndex, ByteBuffer block) throws IOException {
     long position = (long) blockIndex * BLOCK_BYTES;
-    ByteBuffer block = ByteBuffer.allocate((int) Math.min(BLOCK_BYTES, sizeBytes - position));
     try {
       while (block.hasRemaining()) {
         if (channel.read(block, position + block.position()) < 0) {
           throw new IOException("the spool file is truncated in the block at offset " + position);
         }
       }
-      if (block.capacity() > 0 && computeChecksum(block.array()) != blockChecksums[blockIndex]) {
+      if (block.capacity() > 0 && computeChecksum(block.flip()) != blockChecksums[blockIndex]) {
         throw new IOException("the spool file has a checksum mismatch at offset " + position);
       }
     } catch (IOException e) {
       logger.warn("Cannot read spool file {}: {}", path, e.toString());
       throw e;
     }
-    return block.array();
   }
 
-  private static int computeChecksum(byte[] block) {
+  private int getBlockBytes(int blockIndex) {
+    return (int) Math.min(BLOCK_BYTES, sizeBytes - (long) blockIndex * BLOCK_BYTES);
+  }
+
+  private static int computeChecksum(ByteBuffer block) {
     CRC32C checksum = new CRC32C();
     checksum.update(block);
     return (int) checksum.getValue();

@@ -103,6 +103,14 @@ public interface ReplicatedStateMachine<R> {
     return false;
   }
 
+  /**
+   * Returns whether a later checkpoint would cost less. One that the log's size or a request
+   * demands starts anyway. Never blocks.
+   */
+  default boolean prefersLaterCheckpoint() {
+    return false;
+  }
+
   /** Returns whether redo costs so much that a close should end with a checkpoint. */
   default boolean needsCheckpointAtClose() {
     return false;

@@ -37,6 +37,7 @@ final class TestStateMachine implements ReplicatedStateMachine<Integer> {
   volatile boolean fetching;
   volatile boolean applyFails;
   volatile boolean checkpointGivesUp;
+  volatile boolean prefersLaterCheckpoint;
   volatile Supplier<List<String>> missingData = List::of;
 
   /** The Raft executor blocks in {@link #ensurePayloads} while a test holds this lock. */
@@ -56,6 +57,11 @@ final class TestStateMachine implements ReplicatedStateMachine<Integer> {
 
   synchronized int getNameCount() {
     return names.size();
+  }
+
+  @Override
+  public boolean prefersLaterCheckpoint() {
+    return prefersLaterCheckpoint;
   }
 
   @Override

@@ -20,6 +20,7 @@ import java.util.concurrent.ThreadLocalRandom;
 final class Checkpointer {
   private static final double MAX_OFFSET_FRACTION = 0.75;
   private static final double MIN_INTERVAL_FRACTION = 0.75;
+  private static final int MAX_POSTPONED_INTERVAL_COUNT = 2;
 
   /** A state machine may keep what it has applied on the heap until a checkpoint. */
   private static final long MAX_TRIGGER_BYTES =
@@ -34,6 +35,8 @@ final class Checkpointer {
   private volatile boolean requested;
   private volatile long durableIndex;
   private long appliedBytes;
+  private long offsetBytes;
+  private boolean wasPostponed;
   private long dueNanos;
 
   Checkpointer(
@@ -44,7 +47,7 @@ final class Checkpointer {
     triggerBytes = Math.min(context.getSetting(Settings.LOG_CHECKPOINT_SIZE), MAX_TRIGGER_BYTES);
     intervalNanos = context.getSetting(Settings.LOG_CHECKPOINT_INTERVAL).toNanos();
     durableIndex = stateMachine.getDurableIndex();
-    appliedBytes = drawOffsetBytes();
+    offsetBytes = drawOffsetBytes();
     dueNanos = drawDueNanos();
   }
 
@@ -67,15 +70,25 @@ final class Checkpointer {
   }
 
   void startIfDue(long appliedIndex) throws IOException {
+    long overdueNanos = System.nanoTime() - dueNanos;
+    boolean isOffsetReached = appliedBytes + offsetBytes > triggerBytes;
+    boolean isScheduled = isOffsetReached || overdueNanos >= 0;
+    boolean isPostponed =
+        isScheduled
+            && overdueNanos / MAX_POSTPONED_INTERVAL_COUNT < intervalNanos
+            && stateMachine.prefersLaterCheckpoint();
+    wasPostponed |= isPostponed;
     boolean due =
-        appliedBytes > triggerBytes
-            || MemoryBudget.PROCESS.isOverLimit(MemoryPool.UNFLUSHED_CHANGES)
-            || System.nanoTime() - dueNanos >= 0;
+        (isScheduled && !isPostponed)
+            || appliedBytes > triggerBytes
+            || MemoryBudget.PROCESS.isOverLimit(MemoryPool.UNFLUSHED_CHANGES);
     if (!(requested || (due && appliedIndex > durableIndex)) || !idle.tryAcquire()) {
       return;
     }
     requested = false;
-    appliedBytes = appliedBytes > triggerBytes ? 0 : drawOffsetBytes();
+    appliedBytes = 0;
+    offsetBytes = isOffsetReached && !wasPostponed ? 0 : drawOffsetBytes();
+    wasPostponed = false;
     dueNanos = drawDueNanos();
     ReplicatedStateMachine.Checkpoint checkpoint = stateMachine.beginCheckpoint(appliedIndex);
     lifecycle.startThread(

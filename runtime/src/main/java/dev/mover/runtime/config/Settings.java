@@ -118,7 +118,7 @@ public final class Settings {
           "log.checkpointInterval",
           "3m",
           SettingParsers::parsePositiveDuration,
-          "Time after which applied log entries trigger a checkpoint.");
+          "Time after which applied log entries trigger a checkpoint; up to three times as long while a drain deletes copies.");
   public static final Setting<Long> LOG_RETENTION_SIZE =
       define(
           "log.retentionSize",

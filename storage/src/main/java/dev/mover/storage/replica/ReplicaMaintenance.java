@@ -44,7 +44,7 @@ public final class ReplicaMaintenance {
   private static final long MAX_COMPACTION_BYTES = 512 << 20;
 
   /** The part of each limit on open stores that dirty ones keep against more recently used ones. */
-  private static final double DIRTY_FRACTION = 0.75;
+  private static final double DIRTY_FRACTION = 0.875;
 
   private record Usage(Replica replica, long idleNanos, long heapBytes) {}
 
@@ -120,8 +120,9 @@ public final class ReplicaMaintenance {
         keptUsages,
         Iterables.filter(usages, usage -> usage.replica().hasUnflushedChanges()),
         (long) (DIRTY_FRACTION * maxOpenReplicas),
-        (long) (DIRTY_FRACTION * maxBytes));
-    addWithinLimits(keptUsages, usages, maxOpenReplicas, maxBytes);
+        (long) (DIRTY_FRACTION * maxBytes),
+        replicas.isDeletingInBulk() ? Long.MAX_VALUE : IDLE_TIMEOUT_NANOS);
+    addWithinLimits(keptUsages, usages, maxOpenReplicas, maxBytes, IDLE_TIMEOUT_NANOS);
     heapUsage.setBytes(usages.stream().mapToLong(Usage::heapBytes).sum());
     ParallelTasks.runAll(
         usages.stream().filter(usage -> !keptUsages.contains(usage)).toList(),
@@ -131,14 +132,18 @@ public final class ReplicaMaintenance {
 
   /** Adds {@code candidates} in order, until one is idle or would exceed a limit. */
   private static void addWithinLimits(
-      Set<Usage> keptUsages, Iterable<Usage> candidates, long maxCount, long maxBytes) {
+      Set<Usage> keptUsages,
+      Iterable<Usage> candidates,
+      long maxCount,
+      long maxBytes,
+      long idleTimeoutNanos) {
     long totalBytes = keptUsages.stream().mapToLong(Usage::heapBytes).sum();
     for (Usage usage : candidates) {
       if (keptUsages.contains(usage)) {
         continue;
       }
       totalBytes += usage.heapBytes();
-      if (usage.idleNanos() >= IDLE_TIMEOUT_NANOS
+      if (usage.idleNanos() >= idleTimeoutNanos
           || keptUsages.size() >= maxCount
           || totalBytes > maxBytes) {
         return;

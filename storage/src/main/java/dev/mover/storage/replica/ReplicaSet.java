@@ -31,7 +31,10 @@ public final class ReplicaSet {
 
   private static final int MIN_BULK_DELETION_COUNT = 64;
 
-  /** Counts the deletions since the last {@link #RECENT_PERIOD} without one. */
+  /** Longer than the stalls of a drain on a slow disk. */
+  private static final Duration MAX_BULK_DELETION_GAP = Duration.ofSeconds(10);
+
+  /** Counts the deletions since the last {@link #MAX_BULK_DELETION_GAP} without one. */
   private final AtomicLong consecutiveDeletionCount = new AtomicLong();
 
   private volatile long lastDeletionNanos = System.nanoTime() - RECENT_PERIOD.toNanos();
@@ -131,7 +134,7 @@ public final class ReplicaSet {
     if (isDeleted) {
       restoreMarkers.removeMarkerIf(replica.getId(), () -> true);
       replicas.remove(replica.getId(), replica);
-      boolean isConsecutive = hasRecentDeletion();
+      boolean isConsecutive = hasDeletionWithin(MAX_BULK_DELETION_GAP);
       consecutiveDeletionCount.updateAndGet(count -> isConsecutive ? count + 1 : 1);
       lastDeletionNanos = System.nanoTime();
     }
@@ -155,12 +158,17 @@ public final class ReplicaSet {
   }
 
   boolean hasRecentDeletion() {
-    return System.nanoTime() - lastDeletionNanos < RECENT_PERIOD.toNanos();
+    return hasDeletionWithin(RECENT_PERIOD);
+  }
+
+  private boolean hasDeletionWithin(Duration period) {
+    return System.nanoTime() - lastDeletionNanos < period.toNanos();
   }
 
   /** Returns whether many copies are being deleted, as in a drain. */
-  boolean isDeletingInBulk() {
-    return hasRecentDeletion() && consecutiveDeletionCount.get() >= MIN_BULK_DELETION_COUNT;
+  public boolean isDeletingInBulk() {
+    return hasDeletionWithin(MAX_BULK_DELETION_GAP)
+        && consecutiveDeletionCount.get() >= MIN_BULK_DELETION_COUNT;
   }
 
   public RestoreTransaction beginRestoreTransaction() {

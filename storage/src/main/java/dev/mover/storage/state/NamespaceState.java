@@ -102,7 +102,8 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     this.diskSpace = diskSpace;
     this.repairer = repairer;
     this.missingReplicas = new MissingReplicas(replicas);
-    this.unflushedReplicas = new UnflushedReplicas(group, MemoryBudget.PROCESS);
+    this.unflushedReplicas =
+        new UnflushedReplicas(group, MemoryBudget.PROCESS, this::prefersLaterCheckpoint);
     records.setTombstoneLookup(getTombstones()::findTombstone);
     checkpoints.loadCheckpoint().ifPresent(this::installCheckpoint);
     tombstoneRepairer = new TombstoneRepairer(group, checkpoints, () -> durableIndex);
@@ -334,6 +335,14 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   @Override
   public List<String> listMissingData() throws IOException {
     return missingReplicas.listCopyIds();
+  }
+
+  /** A drain deletes the replicas that a checkpoint would flush. Only truncation frees the log. */
+  @Override
+  public boolean prefersLaterCheckpoint() {
+    return replicas.isDeletingInBulk()
+        && diskSpace.getFreeBytes() >= PayloadCollector.MAX_BYTES_PER_CHECKPOINT
+        && !diskSpace.needsCheckpoint();
   }
 
   /** Redo opens every replica that was changed since the checkpoint. */

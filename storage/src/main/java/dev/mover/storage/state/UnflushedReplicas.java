@@ -1,5 +1,8 @@
 package dev.mover.storage.state;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Streams;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.NodeAddress;
@@ -15,6 +18,7 @@ import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaUnavailableException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,9 +50,16 @@ final class UnflushedReplicas {
 
   private static final int MIN_FLUSH_CONCURRENCY = 16;
 
+  private static final Duration MAX_SPREAD_DURATION = Duration.ofMinutes(2);
+  private static final Duration SPREAD_POLL_INTERVAL = Duration.ofMillis(50);
+
+  /** This many flushes start together, so that they share their syncs. */
+  private static final int SPREAD_STEP_COUNT = 64;
+
   private final NamespaceGroup group;
   private final Map<Replica, Long> requiredVersions = new ConcurrentHashMap<>();
   private final MemoryBudget budget;
+  private final BooleanSupplier prefersLaterFlushes;
   private final Object schedulerLock = new Object();
   private final AtomicLong bufferedBytes = new AtomicLong();
 
@@ -59,7 +69,10 @@ final class UnflushedReplicas {
   private volatile int pinningCount;
   private volatile CompletableFuture<Void> runningFlush = CompletableFuture.completedFuture(null);
 
-  UnflushedReplicas(NamespaceGroup group, MemoryBudget budget) {
+  /** While {@code prefersLaterFlushes} holds, a checkpoint is spread over the time that it has. */
+  UnflushedReplicas(
+      NamespaceGroup group, MemoryBudget budget, BooleanSupplier prefersLaterFlushes) {
+    this.prefersLaterFlushes = prefersLaterFlushes;
     this.group = group;
     this.budget = budget;
   }
@@ -85,12 +98,18 @@ final class UnflushedReplicas {
   boolean flushReplicas(Map<Replica, Long> versions) throws IOException {
     AtomicInteger failureCount = new AtomicInteger();
     try {
-      // Those that are moving out go last, since their deletion may spare the flush.
-      Map<Boolean, List<Map.Entry<Replica, Long>>> entriesByMovingOut =
-          versions.entrySet().stream()
-              .collect(Collectors.partitioningBy(entry -> entry.getKey().isMovingOut()));
+
+      Stopwatch duration = Stopwatch.createStarted();
       ParallelTasks.runAll(
-          Stream.of(false, true).map(entriesByMovingOut::get).flatMap(List::stream).toList(),
+          Streams.mapWithIndex(
+                  orderFlushes(versions).stream(),
+                  (entry, index) -> {
+                    if (index % SPREAD_STEP_COUNT == 0) {
+                      awaitProgress((double) index / versions.size(), duration);
+                    }
+                    return entry;
+                  })
+              .iterator(),
           computeFlushConcurrency(versions.size()),
           entry -> {
             if (flushReplica(entry.getKey(), entry.getValue())) {
@@ -109,6 +128,30 @@ final class UnflushedReplicas {
 
   int getPinningCount() {
     return pinningCount;
+  }
+
+  /** The replicas that are moving out go last, since their deletion may spare the flush. */
+  private static List<Map.Entry<Replica, Long>> orderFlushes(Map<Replica, Long> versions) {
+    List<Map.Entry<Replica, Long>> staying = new ArrayList<>();
+    List<Map.Entry<Replica, Long>> movingOut = new ArrayList<>();
+    for (Map.Entry<Replica, Long> entry : versions.entrySet()) {
+      (entry.getKey().isMovingOut() ? movingOut : staying).add(entry);
+    }
+    staying.addAll(movingOut);
+    return staying;
+  }
+
+  /**
+   * Waits until {@code fraction} of the checkpoint's time or of its memory is used, so that it ends
+   * before it would stop waiting for the scheduler.
+   */
+  private void awaitProgress(double fraction, Stopwatch duration) {
+    while (prefersLaterFlushes.getAsBoolean()
+        && duration.elapsed().toMillis() < fraction * MAX_SPREAD_DURATION.toMillis()
+        && bufferedBytes.get() < fraction * getMaxBufferedBytes() / 2
+        && !budget.isOverLimit(MemoryPool.UNFLUSHED_CHANGES)) {
+      Uninterruptibles.sleepUninterruptibly(SPREAD_POLL_INTERVAL);
+    }
   }
 
   private long getMaxBufferedBytes() {

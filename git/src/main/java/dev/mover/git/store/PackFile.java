@@ -1,5 +1,6 @@
 package dev.mover.git.store;
 
+import dev.mover.runtime.BulkOutputStream;
 import com.google.common.collect.Sets;
 import dev.mover.git.store.ChunkedFile.Chunk;
 import dev.mover.runtime.background.BackgroundScheduler;
@@ -31,7 +32,6 @@ import java.util.zip.CRC32C;
 final class PackFile implements Closeable {
   static final int MIN_DIRECT_FILE_BYTES = 512 << 10;
   private static final int BLOCK_BYTES = BackgroundScheduler.MAX_OPERATION_BYTES;
-  private static final int COPY_BYTES = 64 << 10;
 
   /** A buffer is held only during a disk operation, so there are as many as run at a time. */
   private static final Queue<ByteBuffer> IDLE_BUFFERS = new ConcurrentLinkedQueue<>();
@@ -87,18 +87,8 @@ final class PackFile implements Closeable {
   /** Returns false if the file is absent. {@code output} must not block. */
   static boolean tryCopyRange(Path path, long offset, int length, OutputStream output)
       throws IOException {
-    byte[] part = new byte[Math.min(length, COPY_BYTES)];
     try (PackFile file = new PackFile(path, Files.size(path), Set.of(StandardOpenOption.READ))) {
-      file.readRange(
-          offset,
-          length,
-          buffer -> {
-            while (buffer.hasRemaining()) {
-              int partBytes = Math.min(part.length, buffer.remaining());
-              buffer.get(part, 0, partBytes);
-              output.write(part, 0, partBytes);
-            }
-          });
+      file.readRange(offset, length, buffer -> BulkOutputStream.writeBuffer(buffer, output));
       return true;
     } catch (NoSuchFileException e) {
       return false;

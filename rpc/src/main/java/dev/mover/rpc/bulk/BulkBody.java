@@ -55,13 +55,19 @@ public final class BulkBody implements AutoCloseable {
           new BulkOutputStream() {
             @Override
             public void write(byte[] source, int offset, int length) throws IOException {
+              prepareWrite(length).writeBytes(source, offset, length);
+            }
+
+            @Override
+            public void write(ByteBuffer source) throws IOException {
+              prepareWrite(source.remaining()).writeBytes(source);
+            }
+
+            private ByteBuf prepareWrite(int length) throws IOException {
               if (length > bytes.maxWritableBytes()) {
                 throw new IOException("the body exceeds " + MAX_BYTES + " bytes");
               }
-              if (bytes.capacity() == 0) {
-                bytes.capacity(expectedBytes);
-              }
-              bytes.writeBytes(source, offset, length);
+              return bytes.capacity() == 0 ? bytes.capacity(expectedBytes) : bytes;
             }
           });
       return new BulkBody(bytes);

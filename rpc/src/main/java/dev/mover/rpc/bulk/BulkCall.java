@@ -1,5 +1,6 @@
 package dev.mover.rpc.bulk;
 
+import java.util.concurrent.CountDownLatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.MessageLite;
@@ -25,6 +26,7 @@ public final class BulkCall<R extends MessageLite> implements AutoCloseable {
   private final RpcMethod<?, R> method;
   private final MessageLite request;
   private final CompletableFuture<BulkResponse<R>> result = new CompletableFuture<>();
+  private final CountDownLatch completion = new CountDownLatch(1);
   private boolean isTaken;
 
   /** Confined to the stream's reader. */
@@ -39,12 +41,14 @@ public final class BulkCall<R extends MessageLite> implements AutoCloseable {
 
   /** Returns empty after {@code timeout}, and may then be called again. */
   public Optional<BulkResponse<R>> pollResponse(Duration timeout) throws RpcException {
+    // A timed get would build an exception for each poll of each waiting piece.
+    if (!Uninterruptibles.awaitUninterruptibly(completion, timeout)) {
+      return Optional.empty();
+    }
     try {
-      BulkResponse<R> response = Uninterruptibles.getUninterruptibly(result, timeout);
+      BulkResponse<R> response = Uninterruptibles.getUninterruptibly(result);
       isTaken = true;
       return Optional.of(Objects.requireNonNull(response));
-    } catch (TimeoutException _) {
-      return Optional.empty();
     } catch (ExecutionException e) {
       throw (RpcException) Objects.requireNonNull(e.getCause());
     }
@@ -98,6 +102,7 @@ public final class BulkCall<R extends MessageLite> implements AutoCloseable {
     if (!result.complete(response)) {
       response.body().close();
     }
+    completion.countDown();
   }
 
   void fail(RpcException failure) {
@@ -106,5 +111,6 @@ public final class BulkCall<R extends MessageLite> implements AutoCloseable {
       partial = null;
     }
     result.completeExceptionally(failure);
+    completion.countDown();
   }
 }

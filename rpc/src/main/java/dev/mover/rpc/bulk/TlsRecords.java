@@ -1,5 +1,8 @@
 package dev.mover.rpc.bulk;
 
+import javax.net.ssl.KeyManagerFactory;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import com.google.common.hash.Hashing;
 import dev.mover.runtime.tls.CertificateAuthority;
 import io.netty.buffer.ByteBufAllocator;
@@ -29,6 +32,10 @@ import javax.net.ssl.SSLException;
  */
 final class TlsRecords implements ByteTransport {
   private static final PrivateKeyEntry IDENTITY = CertificateAuthority.createSelfSignedKey();
+
+  /** Storing the key derives a password-based one, which would cost each stream tens of milliseconds. */
+  private static final KeyManagerFactory KEY_MANAGERS = createKeyManagers();
+
   private static final ByteBuffer EMPTY = ByteBuffer.allocate(0);
 
   /** A record's plaintext, header and authentication tag. */
@@ -105,13 +112,27 @@ final class TlsRecords implements ByteTransport {
     ReferenceCountUtil.release(engine);
   }
 
+  private static KeyManagerFactory createKeyManagers() {
+    try {
+      char[] password = new char[0];
+      KeyStore store = KeyStore.getInstance("PKCS12");
+      store.load(null, null);
+      store.setKeyEntry("key", IDENTITY.getPrivateKey(), password, IDENTITY.getCertificateChain());
+      // Unlike PKIX, this algorithm decrypts the key only once.
+      KeyManagerFactory factory = KeyManagerFactory.getInstance("SunX509");
+      factory.init(store, password);
+      return factory;
+    } catch (GeneralSecurityException | IOException e) {
+      throw new IllegalStateException("a key store refuses a generated key", e);
+    }
+  }
+
   private static SSLEngine createEngine(boolean isClient, String peerFingerprint)
       throws SSLException {
-    X509Certificate certificate = (X509Certificate) IDENTITY.getCertificate();
     SslContextBuilder builder =
         isClient
-            ? SslContextBuilder.forClient().keyManager(IDENTITY.getPrivateKey(), certificate)
-            : SslContextBuilder.forServer(IDENTITY.getPrivateKey(), certificate)
+            ? SslContextBuilder.forClient().keyManager(KEY_MANAGERS)
+            : SslContextBuilder.forServer(KEY_MANAGERS)
                 .clientAuth(ClientAuth.REQUIRE);
     SslContext context;
     try {

@@ -16,7 +16,7 @@ import java.util.List;
 /** The data of a range of chunks, and the hashes that the data is expected to have. */
 final class ChunkContent {
   private static final ByteString ZERO_GROUP =
-      UnsafeByteOperations.unsafeWrap(new byte[GROUP_BYTES]);
+      UnsafeByteOperations.unsafeWrap(ChunkHasher.ZEROS);
 
   @FunctionalInterface
   interface RunReader {

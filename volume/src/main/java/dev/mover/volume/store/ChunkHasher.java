@@ -1,5 +1,9 @@
 package dev.mover.volume.store;
 
+import dev.mover.runtime.BulkOutputStream;
+import dev.mover.volume.ByteStrings;
+import java.io.IOException;
+import static dev.mover.volume.VolumeGeometry.GROUP_BYTES;
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 import static dev.mover.volume.store.ChunkHashes.HASH_BYTES;
 
@@ -22,7 +26,9 @@ import java.util.function.ObjIntConsumer;
  */
 final class ChunkHasher {
   private static final int DATA_OFFSET = Digest.HASH_KEY_BYTES + Long.BYTES;
-  private static final byte[] ZEROS = new byte[CHUNK_BYTES];
+
+  /** A group of zeros, which nothing modifies. Data that shares this array is not read. */
+  static final byte[] ZEROS = new byte[GROUP_BYTES];
 
   private final byte[] key;
 
@@ -37,38 +43,74 @@ final class ChunkHasher {
 
   /** Hashes {@code data}, whose length is a multiple of the chunk size. */
   byte[] computeHashes(long startChunk, ByteString data) {
-    return computeHashes(
-        startChunk,
-        data.size() / CHUNK_BYTES,
-        (input, offset) -> data.substring(offset, offset + CHUNK_BYTES).copyTo(input, DATA_OFFSET));
+    ChunkSink sink = new ChunkSink(startChunk, data.size() / CHUNK_BYTES);
+    try {
+      ByteStrings.writeWithoutCopy(data, sink);
+    } catch (IOException e) {
+      throw new IllegalStateException("hashing performs no I/O", e);
+    }
+    return sink.hashes;
   }
 
   /** Hashes {@code data} from index 0 to its limit. */
   byte[] computeHashes(long startChunk, ByteBuffer data) {
-    return computeHashes(
-        startChunk,
-        data.limit() / CHUNK_BYTES,
-        (input, offset) -> data.get(offset, input, DATA_OFFSET, CHUNK_BYTES));
+    ChunkSink sink = new ChunkSink(startChunk, data.limit() / CHUNK_BYTES);
+    for (int offset = 0; offset < data.limit(); offset += CHUNK_BYTES) {
+      data.get(offset, sink.input, DATA_OFFSET, CHUNK_BYTES);
+      sink.finishChunk();
+    }
+    return sink.hashes;
   }
 
-  /** {@code copier} places the chunk at an offset of the data in the hash's input. */
-  private byte[] computeHashes(long startChunk, int count, ObjIntConsumer<byte[]> copier) {
-    byte[] hashes = new byte[count * HASH_BYTES];
-    byte[] input = Arrays.copyOf(key, DATA_OFFSET + CHUNK_BYTES);
-    ByteBuffer fields = ByteBuffer.wrap(input);
-    try {
-      MessageDigest sha256 = MessageDigest.getInstance("SHA-256");
-      for (int index = 0; index < count; index++) {
-        copier.accept(input, index * CHUNK_BYTES);
-        if (!Arrays.equals(input, DATA_OFFSET, input.length, ZEROS, 0, CHUNK_BYTES)) {
-          fields.putLong(key.length, startChunk + index);
-          sha256.update(input);
-          sha256.digest(hashes, index * HASH_BYTES, HASH_BYTES);
+  /** Hashes each chunk once it has been written. */
+  private final class ChunkSink extends BulkOutputStream {
+    final byte[] hashes;
+    final byte[] input = Arrays.copyOf(key, DATA_OFFSET + CHUNK_BYTES);
+    private final MessageDigest sha256 = createSha256();
+    private final long startChunk;
+    private int chunkIndex;
+    private int filledBytes;
+
+    ChunkSink(long startChunk, int chunkCount) {
+      this.startChunk = startChunk;
+      hashes = new byte[chunkCount * HASH_BYTES];
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality") // The identity spares reading the array.
+    public void write(byte[] bytes, int offset, int length) {
+      int position = 0;
+      if (bytes == ZEROS && filledBytes == 0) {
+        chunkIndex += length / CHUNK_BYTES;
+        position = length - length % CHUNK_BYTES;
+      }
+      while (position < length) {
+        int count = Math.min(length - position, CHUNK_BYTES - filledBytes);
+        System.arraycopy(bytes, offset + position, input, DATA_OFFSET + filledBytes, count);
+        position += count;
+        filledBytes += count;
+        if (filledBytes == CHUNK_BYTES) {
+          finishChunk();
         }
       }
-    } catch (NoSuchAlgorithmException | DigestException e) {
+    }
+
+    void finishChunk() {
+      if (!Arrays.equals(input, DATA_OFFSET, input.length, ZEROS, 0, CHUNK_BYTES)) {
+        ByteBuffer.wrap(input).putLong(key.length, startChunk + chunkIndex);
+        sha256.update(input);
+        System.arraycopy(sha256.digest(), 0, hashes, chunkIndex * HASH_BYTES, HASH_BYTES);
+      }
+      chunkIndex++;
+      filledBytes = 0;
+    }
+  }
+
+  private static MessageDigest createSha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every Java runtime provides SHA-256", e);
     }
-    return hashes;
   }
 }

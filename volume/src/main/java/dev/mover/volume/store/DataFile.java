@@ -1,5 +1,8 @@
 package dev.mover.volume.store;
 
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.mover.runtime.background.BackgroundScheduler;
@@ -9,6 +12,9 @@ import java.nio.ByteBuffer;
 
 /** The raw image of a replica, opened with and without the page cache. */
 record DataFile(SparseFile buffered, SparseFile direct) {
+  /** Short runs have less than 128 KiB, so a batch is within the scheduler's largest operation. */
+  private static final int MAX_BATCH_RUN_COUNT = 8;
+
   @FunctionalInterface
   private interface FileWrite {
     void writeTo(SparseFile file) throws IOException;
@@ -34,8 +40,32 @@ record DataFile(SparseFile buffered, SparseFile direct) {
     runWrite(range, caching, file -> file.write(range.getOffsetBytes(), run.getData()));
   }
 
-  void writeRange(ChunkRange range, ByteBuffer data, Caching caching) throws IOException {
-    runWrite(range, caching, file -> file.write(range.getOffsetBytes(), data));
+  /** The scheduler costs more than a short buffered write, so those pass it in batches. */
+  void writeReceivedRuns(List<ReceivedRun> runs) throws IOException {
+    List<ReceivedRun> shortRuns = new ArrayList<>();
+    for (ReceivedRun run : runs) {
+      ChunkRange range = run.range();
+      if (Caching.forBulkTransfer(range).isDirect()) {
+        runWrite(range, Caching.BULK, file -> file.write(range.getOffsetBytes(), run.data()));
+      } else {
+        shortRuns.add(run);
+      }
+    }
+    for (List<ReceivedRun> batch : Lists.partition(shortRuns, MAX_BATCH_RUN_COUNT)) {
+      writeBatch(batch);
+    }
+  }
+
+  private void writeBatch(List<ReceivedRun> batch) throws IOException {
+    var _ =
+        BackgroundScheduler.PROCESS.runDiskWrite(
+            batch.stream().mapToLong(run -> run.range().getLengthBytes()).sum(),
+            () -> {
+              for (ReceivedRun run : batch) {
+                buffered.write(run.range().getOffsetBytes(), run.data());
+              }
+              return batch;
+            });
   }
 
   private void runWrite(ChunkRange range, Caching caching, FileWrite action) throws IOException {

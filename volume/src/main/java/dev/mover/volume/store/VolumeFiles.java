@@ -327,9 +327,11 @@ final class VolumeFiles implements Closeable {
   }
 
   /** Like {@link #writeRun}, for non-zero chunks that are not on the heap. */
-  void writeChunks(ChunkRange range, ByteBuffer chunkHashes, ByteBuffer chunks) throws IOException {
-    dataFile.writeRange(range, chunks, Caching.forBulkTransfer(range));
-    hashes.write(range.start() * HASH_BYTES, chunkHashes);
+  void writeChunks(List<ReceivedRun> runs) throws IOException {
+    dataFile.writeReceivedRuns(runs);
+    for (ReceivedRun run : runs) {
+      hashes.write(run.range().start() * HASH_BYTES, run.hashes());
+    }
   }
 
   /** Writes a group's sum, and frees its page of hashes if the group is empty. */

@@ -195,13 +195,12 @@ final class VolumeRestore {
    * copy on the heap. The sweep reads the chunks back from the disk before it deletes the source.
    */
   private void writeChunks(List<ChunkRange> ranges, ByteBuffer content) throws IOException {
-    undoLog.saveChunks(ranges);
+    List<ChunkRange> holes = new ArrayList<>();
+    List<ReceivedRun> runs = new ArrayList<>();
     for (ChunkRange range : ranges) {
       byte[] hashes = new byte[(int) range.getCount() * ChunkHashes.HASH_BYTES];
       takeBytes(content, hashes.length).get(hashes);
-      for (ChunkRange hole : range.selectChunks(index -> !ChunkHashes.isAllocated(hashes, index))) {
-        files.writeRun(hole.toZeroRun(), Caching.BUFFERED);
-      }
+      holes.addAll(range.selectChunks(index -> !ChunkHashes.isAllocated(hashes, index)));
       for (ChunkRange run : range.selectChunks(index -> ChunkHashes.isAllocated(hashes, index))) {
         ByteBuffer data = takeBytes(content, (int) run.getLengthBytes());
         ByteBuffer actual = ByteBuffer.wrap(files.getHasher().computeHashes(run.start(), data));
@@ -210,12 +209,19 @@ final class VolumeRestore {
           throw new CorruptCopyException(
               "the source replica: data does not match its hash at " + run);
         }
-        files.writeChunks(run, actual, data);
+        runs.add(new ReceivedRun(run, actual, data));
       }
-      files.recomputeSum(range.getFirstGroup());
     }
     if (content.hasRemaining()) {
       throw new IOException("the snapshot's response has trailing bytes");
+    }
+    undoLog.saveChunks(ranges);
+    for (ChunkRange hole : holes) {
+      files.writeRun(hole.toZeroRun(), Caching.BUFFERED);
+    }
+    files.writeChunks(runs);
+    for (int group : ranges.stream().mapToInt(ChunkRange::getFirstGroup).distinct().toArray()) {
+      files.recomputeSum(group);
     }
   }
 

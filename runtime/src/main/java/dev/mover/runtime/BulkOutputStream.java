@@ -1,8 +1,8 @@
 package dev.mover.runtime;
 
-import java.nio.ByteBuffer;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 
 /** An output stream whose subclasses implement only the write of an array range. */
 public abstract class BulkOutputStream extends OutputStream {

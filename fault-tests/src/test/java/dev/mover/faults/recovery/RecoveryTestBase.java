@@ -64,7 +64,7 @@ abstract class RecoveryTestBase {
     cluster =
         FaultCluster.create(
             directory.resolve("cluster"),
-            new ClusterSpec(2, getGatewayCount(), 1, 3, createSettings()));
+            new ClusterSpec(getNamespaceCount(), getGatewayCount(), 1, 3, createSettings()));
     network = cluster.getNetwork();
     source = new TestGroup(cluster, "ns-1");
     destination = new TestGroup(cluster, "ns-2");
@@ -92,6 +92,10 @@ abstract class RecoveryTestBase {
     if (cluster != null) {
       cluster.close();
     }
+  }
+
+  int getNamespaceCount() {
+    return 2;
   }
 
   int getGatewayCount() {

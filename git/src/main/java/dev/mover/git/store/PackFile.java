@@ -1,8 +1,8 @@
 package dev.mover.git.store;
 
-import dev.mover.runtime.BulkOutputStream;
 import com.google.common.collect.Sets;
 import dev.mover.git.store.ChunkedFile.Chunk;
+import dev.mover.runtime.BulkOutputStream;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.file.DirectIo;
 import dev.mover.runtime.file.PageCache;

@@ -1,6 +1,5 @@
 package dev.mover.rpc.bulk;
 
-import java.util.concurrent.CountDownLatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.MessageLite;
@@ -13,8 +12,8 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** The client side of a bulk call, for one thread. Closing it cancels an unanswered call. */

@@ -1,8 +1,5 @@
 package dev.mover.rpc.bulk;
 
-import javax.net.ssl.KeyManagerFactory;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
 import com.google.common.hash.Hashing;
 import dev.mover.runtime.tls.CertificateAuthority;
 import io.netty.buffer.ByteBufAllocator;
@@ -15,9 +12,11 @@ import io.netty.handler.ssl.util.FingerprintTrustManagerFactory;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import java.security.KeyStore.PrivateKeyEntry;
 import java.security.cert.CertificateEncodingException;
-import java.security.cert.X509Certificate;
+import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
@@ -33,7 +32,10 @@ import javax.net.ssl.SSLException;
 final class TlsRecords implements ByteTransport {
   private static final PrivateKeyEntry IDENTITY = CertificateAuthority.createSelfSignedKey();
 
-  /** Storing the key derives a password-based one, which would cost each stream tens of milliseconds. */
+  /**
+   * Storing the key derives a password-based one, which would cost each stream tens of
+   * milliseconds.
+   */
   private static final KeyManagerFactory KEY_MANAGERS = createKeyManagers();
 
   private static final ByteBuffer EMPTY = ByteBuffer.allocate(0);
@@ -132,8 +134,7 @@ final class TlsRecords implements ByteTransport {
     SslContextBuilder builder =
         isClient
             ? SslContextBuilder.forClient().keyManager(KEY_MANAGERS)
-            : SslContextBuilder.forServer(KEY_MANAGERS)
-                .clientAuth(ClientAuth.REQUIRE);
+            : SslContextBuilder.forServer(KEY_MANAGERS).clientAuth(ClientAuth.REQUIRE);
     SslContext context;
     try {
       context =

@@ -361,12 +361,13 @@ public final class SnapshotService {
       try (BulkBody body =
           PieceContent.collectBytes(
               output -> serveRequest(session, request.getRequest(), output))) {
+        // The sending is not timed, since a slow receiver prolongs it too.
+        boolean isPrompt = System.nanoTime() - startNanos <= MAX_PROMPT_PIECE_NANOS;
+        (isPrompt ? promptPieceCount : delayedPieceCount).incrementAndGet();
         exchange.sendResponse(
             PieceHeader.newBuilder().setVersion(getStoreVersion(session)).build(), body, priority);
       }
     }
-    boolean isPrompt = System.nanoTime() - startNanos <= MAX_PROMPT_PIECE_NANOS;
-    (isPrompt ? promptPieceCount : delayedPieceCount).incrementAndGet();
   }
 
   private Session prepareFetch(FetchSnapshotRequest request)

@@ -1,7 +1,6 @@
 package dev.mover.volume.store;
 
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
-import static dev.mover.volume.VolumeGeometry.GROUP_BYTES;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -15,8 +14,7 @@ import java.util.List;
 
 /** The data of a range of chunks, and the hashes that the data is expected to have. */
 final class ChunkContent {
-  private static final ByteString ZERO_GROUP =
-      UnsafeByteOperations.unsafeWrap(ChunkHasher.ZEROS);
+  private static final ByteString ZERO_GROUP = UnsafeByteOperations.unsafeWrap(ChunkHasher.ZEROS);
 
   @FunctionalInterface
   interface RunReader {

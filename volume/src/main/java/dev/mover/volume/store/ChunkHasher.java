@@ -1,21 +1,19 @@
 package dev.mover.volume.store;
 
-import dev.mover.runtime.BulkOutputStream;
-import dev.mover.volume.ByteStrings;
-import java.io.IOException;
-import static dev.mover.volume.VolumeGeometry.GROUP_BYTES;
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
+import static dev.mover.volume.VolumeGeometry.GROUP_BYTES;
 import static dev.mover.volume.store.ChunkHashes.HASH_BYTES;
 
 import com.google.common.base.Preconditions;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.Digest;
+import dev.mover.runtime.BulkOutputStream;
+import dev.mover.volume.ByteStrings;
+import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
-import java.util.function.ObjIntConsumer;
 
 /**
  * Hashes the chunks of one volume. The hash of a chunk is the SHA-256 of the volume's key, the

@@ -1,14 +1,13 @@
 package dev.mover.volume.store;
 
 import com.google.common.collect.Lists;
-import java.util.ArrayList;
-import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.volume.file.SparseFile;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The raw image of a replica, opened with and without the page cache. */
 record DataFile(SparseFile buffered, SparseFile direct) {

@@ -29,7 +29,7 @@ A test that inverts one byte found a busy loop: after an invalid record, the eng
 A window settles at the rate multiplied by a target time, which is 1.5 times the fastest piece, between 100 and 500 ms. It holds 2 to 128 pieces, each charged to the memory budget.
 Linux's default buffers limit a connection to about 3 MiB per round trip, so a peer gets a further stream for every four outstanding calls, up to eight.
 
-A chunk of a pack is written only when the second before it is complete, which bounds what a restart loses. That wait used to precede the request, and so limited a file to 32 MiB per round trip. It now precedes the write.
+A chunk of a pack is written only when the second before it is complete, which bounds what a restart loses. Before the request, that wait limits a file to 32 MiB per round trip, so on a [long path](drain-tails.md#shares) it precedes the write.
 Pieces get their memory in order; otherwise later ones could hold all of it while they wait for an earlier one.
 
 ## Volumes
@@ -76,4 +76,22 @@ The larger windows and the shared connection for tiny copies were not timed by t
 The scattered move needs a third of the CPU time but is no faster. Each of its chunks is a disk operation that the scheduler now meters, which is the likely limit; that was not confirmed.
 
 In a profile of the destination's move of blobs, AES-GCM was 4% of the samples. Copies were about 20%, thread switches 15% and CRC32C 8%. For a volume, SHA-256 was 23%.
-**Wrong guess:** that protobuf wraps a direct buffer without copying it. The next steps are aligned piece buffers that direct I/O can use, and reads from the socket into direct memory.
+**Wrong guess:** that protobuf wraps a direct buffer without copying it.
+
+## Where the CPU time goes
+
+A profile of all six members during a move of 512 MiB of blobs, at 15 CPU s/GiB, on a loaded host: copies in user space 12%, socket calls 15%, thread switches 8%, CRC32C 4%, AES-GCM 3%, disk calls 5%.
+The rest is spread over Java code that 512 pieces do not get compiled, and over the nodes' idle work. A volume adds 4.5 s of SHA-256, for three receipts and three read-backs.
+
+| Candidate | Finding |
+|---|---|
+| Each new stream built a key store | Its key derivation was 2% of a warm move, and delayed the first pieces. One key manager now serves all |
+| A timed wait built an exception every 50 ms for each waiting piece | Up to 5% of the transfer's samples on a loaded destination. Removed |
+| The source copied a pack's piece through the heap | About 1%. Removed |
+| Aligned piece buffers | At most 5%, and direct I/O needs huge pages, which Netty's pool lacks. Not built |
+| Sockets on direct memory | About 4%, for a second kind of listener. Not built |
+| A scattered volume admitted each 4 KiB write by itself | 28% of the move's samples. With batches of eight, 11%; the move's samples fell from 20 to 14 s |
+| Starting the writeback after each batch | **Failed:** concurrent `sync_file_range` calls took 36–39% of the samples, and the move 14 s instead of 10 |
+
+A scattered move is bound by the device: 160 MiB in 40,960 extents need 42,000 writes on each member, against 400 for one extent. Its time, 9–10 s on one shared disk, did not change.
+Fewer writes would need the holes to be filled, or another format.

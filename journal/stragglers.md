@@ -28,7 +28,8 @@ and the source sent 181–216 MB of a copy of 101 MB (measured). With samples on
 
 ## Who is waited for
 
-After the leader and a majority have finished, the others get an eighth of that time, and at least 2 s. A member gets 50 ms if it is the late relay, has lagged by 200 ms four times in a row, or is 2 s behind with another restore.
+After the leader and a majority have finished, the others get as long again, and at least 2 s. A member gets 50 ms if it is the late relay, has under half of the bytes after 4 s, has lagged by 200 ms four times in a row, or is 2 s behind with another restore.
+An eighth of the time for everyone was tried first; comparing the bytes tells a slow member from a healthy one instead.
 A shorter period for everyone would leave healthy members out on a busy host.
 
 A member that is left out continues from its peers' files. With 64 unfinished restores it gets no further one, and repairs those replicas when it applies `Verify`. The old copy waits for all members either way.
@@ -36,11 +37,27 @@ A member that is left out continues from its peers' files. With 64 unfinished re
 **Wrong guess: that any restore could simply continue.** A volume's last pass needs the snapshot, which has closed. A slow follower fetched whole volumes, failed up to 100 s after the move began, and its repair then hashed them again.
 An idle volume was repaired only when something examined it. Such a restore now stops when the member applies `Verify`, and any failed one starts the repair.
 
+On 17 machines, with a follower that ran a tenth of the time, a drain's last switch came after 39 s; at `3544b871` one move had not switched after 400 s. Those are single runs that include other changes.
+
+A leader is never left out. If a majority has over twice its bytes, and 16 MiB more, after 4 s, it hands over to the member that is furthest, at most every 30 s.
+The new leader joins the running restores. With a leader behind links of 256 KiB/s, a move of 96 MiB otherwise needs minutes.
+
+## Pieces that were sent twice
+
+With overloaded destinations the source sent 1.21 bytes per byte, above the bound of 1.15. **Wrong guess: that verdicts changed too often.**
+One logged run of `uncapped-short` on an overloaded host had at most six verdicts per namespace, and sent 1,566 pieces for 1,399 (measured):
+
+| Pieces sent more than once | Cause | Change |
+|---|---|---|
+| 86 | A request to a late relay was abandoned, although that relay had fetched the piece | A verdict abandons only requests that are late themselves. A new relay first asks its peers |
+| 43 | Nothing was abandoned. By reading: a verdict expired, and the member that relayed again fetched its share of its whole backlog from the source | After any change of the routes, a piece is looked for in the peers' files first |
+| 7 | A late sender's piece was repeated | None |
+| 6 | A relay failed, or a peer lacked the piece | None |
+
+The late member could also blame a healthy one. It fetches nothing from the source, so it had no response time to compare with. It now gives no verdicts.
+`BulkTransferTest` once counted 147 MB for a copy of 101 MB before these changes, which fits that cause. The logged run was not repeated.
+
 ## What remains
 
-On 17 machines, with a follower that ran a tenth of the time, a drain's last switch came after 39 s; at `3544b871` one move had not switched after 400 s. Those are single runs that include other changes. In the same series, with overloaded destinations, the source sent
-1.21 bytes per byte, above the bound of 1.15. Verdicts that change often are a possible cause.
-
-A left-out member that becomes the leader while its restore of a repository is still running does not hand over, so that repository waits for the restore. Only a repair hands over.
-
-A slow destination *leader* still sets the pace, since clients would wait for its replica. It should hand over its leadership. Packs under 8 MiB come only from the primary, however slow it becomes.
+Packs under 8 MiB come only from the primary, however slow it becomes. A member that turns slow after a large move has begun delays the deletion of its old copy by its own catch-up;
+only later moves [avoid its namespace](drain-tails.md).

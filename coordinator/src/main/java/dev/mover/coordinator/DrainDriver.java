@@ -339,7 +339,7 @@ final class DrainDriver implements MoveObserver {
 
   @Override
   public synchronized void recordStep(String moveId, Step step, Reply reply, Duration latency) {
-    scheduler.recordStep(moveId, step, reply, latency, sinceStart.elapsed());
+    scheduler.recordStep(moveId, reply, latency, sinceStart.elapsed());
     if (reply instanceof Reply.TransferReply) {
       beginMoves();
     }

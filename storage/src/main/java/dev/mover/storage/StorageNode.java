@@ -39,6 +39,7 @@ import dev.mover.storage.health.DiskWatchdog;
 import dev.mover.storage.health.GroupSpaceMonitor;
 import dev.mover.storage.health.HandoverService;
 import dev.mover.storage.health.StatusReporter;
+import dev.mover.storage.health.WorkRateService;
 import dev.mover.storage.lifecycle.IncarnationCheck;
 import dev.mover.storage.lifecycle.LogEraser;
 import dev.mover.storage.payload.PayloadCollector;
@@ -111,6 +112,7 @@ public final class StorageNode implements Closeable {
   private final PayloadReplicator payloadReplicator;
   private final ReplicaSet replicas;
   private final DelayProbes probes;
+  private final WorkRateService workRate;
   private final RelayService relays;
   private final ReplicaRepairer repairer;
   private final SnapshotService snapshots;
@@ -140,6 +142,7 @@ public final class StorageNode implements Closeable {
     diskSpace = new DiskSpace(dataDirectory, settings.get(Settings.STORAGE_RESERVED_SPACE));
     payloads = new PayloadStore(dataDirectory);
     probes = new DelayProbes(client, dataDirectory);
+    workRate = new WorkRateService(group);
     payloadReplicator = new PayloadReplicator(group, payloads, diskSpace, probes::recordReceiver);
     replicas =
         new ReplicaSet(
@@ -285,6 +288,7 @@ public final class StorageNode implements Closeable {
     snapshots.registerMethods(server);
     relays.registerMethods(server);
     probes.registerMethods(server);
+    workRate.registerMethods(server);
     new DivergenceService(replicas).registerMethods(server);
     payloadReplicator.registerMethods(server);
     new ChangeFeed(group, state, replicas, throttle).registerMethods(server);
@@ -388,6 +392,7 @@ public final class StorageNode implements Closeable {
               state.getTombstoneRepairer()::completeTombstones));
     }
     tasks.addAll(probes.startTasks());
+    tasks.add(workRate.startTask());
     Duration scrubInterval = settings.get(Settings.SCRUB_INTERVAL);
     tasks.add(
         PeriodicTask.start(

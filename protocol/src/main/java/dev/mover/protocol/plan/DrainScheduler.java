@@ -6,7 +6,6 @@ import dev.mover.protocol.DirectoryCommand.FailDrainResource;
 import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.MoveRecord;
-import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.SentPieces;
@@ -223,18 +222,10 @@ public final class DrainScheduler {
    *
    * @param drainAge the time since this scheduler took over the drain
    */
-  public void recordStep(
-      String moveId, Step step, Reply reply, Duration latency, Duration drainAge) {
+  public void recordStep(String moveId, Reply reply, Duration latency, Duration drainAge) {
     DrainMove move = movesById.get(moveId);
     if (reply instanceof Reply.TransferReply(TransferRoundResponse response) && move != null) {
       recordRound(move, response, latency, drainAge);
-    } else if (step instanceof Step.Execute(_, NamespaceCommand command)
-        && reply instanceof Reply.CopyReply) {
-      if (command.hasPin()) {
-        window.recordSourceCommit(latency);
-      } else if (command.hasStage()) {
-        window.recordDestinationCommit(latency);
-      }
     }
   }
 

@@ -4,21 +4,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * The number of moves that a drain runs at once. It starts small, because the first moves cost
  * several times as much while the nodes compile their code. It changes once per round of as many
- * moves as ran at once, by the least of three ratios between a target and a median of the round.
- *
- * <ul>
- *   <li>The duration of small moves. Once more concurrency only lengthens them, it adds no
- *       throughput. A long round trip raises the target with the base duration.
- *   <li>The commit latency of the source, and that of the destinations. A move's commands wait in
- *       the same queues as clients' writes.
- * </ul>
- *
- * Not thread-safe.
+ * moves as ran at once, by the ratio between a target and the median duration of the round's small
+ * moves: once more concurrency only lengthens them, it adds no throughput. The storage nodes
+ * protect their clients by slowing the moves, which thus also limits the window. Not thread-safe.
  */
 final class DrainWindow {
   static final int INITIAL_SIZE = 3;
@@ -34,40 +26,14 @@ final class DrainWindow {
 
   private static final double MAX_FACTOR = 2;
 
-  /** A target is this multiple of the lowest median. */
+  /** The target is this multiple of the lowest median. */
   private static final double TARGET_FACTOR = 1.5;
 
   /** Concurrent moves share file system syncs, which start only a few times a second. */
   private static final Duration MIN_BASE_DURATION = Duration.ofMillis(200);
 
-  /** A shorter commit varies too much with the scheduling of its threads. */
-  private static final Duration MIN_BASE_COMMIT = Duration.ofMillis(10);
-
-  private static final class Signal {
-    final Duration minBase;
-    final List<Long> samplesNanos = new ArrayList<>();
-    long baseNanos = Long.MAX_VALUE;
-
-    Signal(Duration minBase) {
-      this.minBase = minBase;
-    }
-
-    /** Returns the ratio between the target and the round's median. */
-    double finishRound(boolean resetsBase) {
-      if (samplesNanos.isEmpty()) {
-        return MAX_FACTOR;
-      }
-      Collections.sort(samplesNanos);
-      long medianNanos = Math.max(1, samplesNanos.get(samplesNanos.size() / 2));
-      samplesNanos.clear();
-      baseNanos = resetsBase ? medianNanos : Math.min(baseNanos, medianNanos);
-      return TARGET_FACTOR * (double) Math.max(baseNanos, minBase.toNanos()) / (double) medianNanos;
-    }
-  }
-
-  private final Signal smallDuration = new Signal(MIN_BASE_DURATION);
-  private final Signal sourceCommit = new Signal(MIN_BASE_COMMIT);
-  private final Signal destinationCommit = new Signal(MIN_BASE_COMMIT);
+  private final List<Long> durationsNanos = new ArrayList<>();
+  private long baseNanos = Long.MAX_VALUE;
   private boolean wasRoundSlow;
   private int roundMoveCount;
   private int maxConcurrentCount;
@@ -89,33 +55,19 @@ final class DrainWindow {
     startSize = Math.max(startSize, (int) (INITIAL_SIZE * Math.pow(2, doublingCount)));
   }
 
-  void recordSourceCommit(Duration latency) {
-    sourceCommit.samplesNanos.add(latency.toNanos());
-  }
-
-  void recordDestinationCommit(Duration latency) {
-    destinationCommit.samplesNanos.add(latency.toNanos());
-  }
-
   /**
    * Takes a move that has ended as one of {@code concurrentCount}. The window grows only as far as
    * it is used.
    */
   void recordMove(long sizeBytes, Duration duration, int concurrentCount) {
     if (DrainQueue.isSmall(sizeBytes)) {
-      smallDuration.samplesNanos.add(duration.toNanos());
+      durationsNanos.add(duration.toNanos());
     }
     maxConcurrentCount = Math.max(maxConcurrentCount, concurrentCount);
     if (++roundMoveCount < Math.max(Math.min(getSize(), MIN_SIZE), maxConcurrentCount)) {
       return;
     }
-    // The minimum size measures the bases again, in case the cluster is slow for another reason.
-    double factor =
-        Stream.of(smallDuration, sourceCommit, destinationCommit)
-            .mapToDouble(
-                signal -> signal.finishRound(/* resetsBase= */ maxConcurrentCount <= MIN_SIZE))
-            .min()
-            .orElseThrow();
+    double factor = computeTargetRatio();
     // One slow round usually has another cause, such as a checkpoint.
     boolean isFirstSlowRound = factor < 1 && !wasRoundSlow;
     wasRoundSlow = factor < 1;
@@ -123,5 +75,19 @@ final class DrainWindow {
     size = Math.max(INITIAL_SIZE, (int) (Math.min(getSize(), maxConcurrentCount) * factor));
     roundMoveCount = 0;
     maxConcurrentCount = 0;
+  }
+
+  private double computeTargetRatio() {
+    if (durationsNanos.isEmpty()) {
+      return MAX_FACTOR;
+    }
+    Collections.sort(durationsNanos);
+    long medianNanos = Math.max(1, durationsNanos.get(durationsNanos.size() / 2));
+    durationsNanos.clear();
+    // The minimum size measures the base again, in case the cluster is slow for another reason.
+    baseNanos = maxConcurrentCount <= MIN_SIZE ? medianNanos : Math.min(baseNanos, medianNanos);
+    return TARGET_FACTOR
+        * (double) Math.max(baseNanos, MIN_BASE_DURATION.toNanos())
+        / (double) medianNanos;
   }
 }

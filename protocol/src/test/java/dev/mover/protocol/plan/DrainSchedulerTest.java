@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.Digest;
 import dev.mover.protocol.DirectoryCommand;
@@ -542,11 +541,7 @@ final class DrainSchedulerTest {
 
   private void recordRound(BeginMove move, TransferRoundResponse response, Duration drainAge) {
     scheduler.recordStep(
-        move.getMoveId(),
-        new Step.TransferRound(move.getDestination(), CopyId.getDefaultInstance(), 0),
-        new Reply.TransferReply(response),
-        Duration.ofSeconds(1),
-        drainAge);
+        move.getMoveId(), new Reply.TransferReply(response), Duration.ofSeconds(1), drainAge);
   }
 
   private static MoveRecord createOtherMove(long sizeBytes) {

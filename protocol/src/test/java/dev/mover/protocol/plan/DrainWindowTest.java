@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 final class DrainWindowTest {
   private static final int ROUND_COUNT = 30;
@@ -56,31 +54,10 @@ final class DrainWindowTest {
     for (int round = 1; round <= 6; round++) {
       int size = getSize();
       for (int count = 0; count < size; count++) {
-        window.recordSourceCommit(Duration.ofMillis(80));
         window.recordMove(/* sizeBytes= */ 1, Duration.ofSeconds(1), size);
       }
       assertThat(getSize()).isEqualTo(size * 3 / 2);
     }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void sizeSettlesWhereCommitsReachTheirTarget(boolean isSource) {
-    for (int round = 0; round < ROUND_COUNT; round++) {
-      int size = getSize();
-      // Each move beyond 100 adds a tenth of a millisecond to the base of 10 ms.
-      Duration latency = Duration.ofNanos(100_000L * Math.max(size, 100));
-      for (int count = 0; count < size; count++) {
-        if (isSource) {
-          window.recordSourceCommit(latency);
-        } else {
-          window.recordDestinationCommit(latency);
-        }
-        window.recordMove(/* sizeBytes= */ 1, Duration.ofMillis(200), size);
-      }
-    }
-
-    assertThat(getSize()).isBetween(100, 150);
   }
 
   @Test

@@ -60,8 +60,8 @@ final class AdmissionController {
 
     void updateScale(double seconds) {
       double age = seconds / SCALE_AVERAGE_SECONDS;
-      meanCounted = updateAverage(meanCounted, intervalCounted / seconds, age);
-      meanEstimated = updateAverage(meanEstimated, intervalEstimated / seconds, age);
+      meanCounted = Averages.update(meanCounted, intervalCounted / seconds, age);
+      meanEstimated = Averages.update(meanEstimated, intervalEstimated / seconds, age);
     }
 
     /** Returns the total use for each unit of estimated work, which includes that of clients. */
@@ -250,7 +250,8 @@ final class AdmissionController {
     double seconds = (updateNanos - intervalStartNanos) / 1e9;
     double intervalBacklogFraction = intervalBacklogNanos / 1e9 / seconds;
     backlogFraction =
-        updateAverage(backlogFraction, intervalBacklogFraction, seconds / BACKLOG_AVERAGE_SECONDS);
+        Averages.update(
+            backlogFraction, intervalBacklogFraction, seconds / BACKLOG_AVERAGE_SECONDS);
     delaySignal
         .finishInterval(seconds, updateNanos)
         .ifPresent(delay -> updateLimits(seconds, delay, intervalBacklogFraction > 0.5));
@@ -323,9 +324,5 @@ final class AdmissionController {
     return Math.max(
         RESERVED_FRACTION * getLimit(dimensionIndex),
         profile.getRates().get(dimensionIndex).minRate());
-  }
-
-  private static double updateAverage(double average, double sample, double timeConstantCount) {
-    return sample + (average - sample) * Math.exp(-timeConstantCount);
   }
 }

@@ -32,8 +32,8 @@ public final class BackgroundScheduler {
   private static final long TRANSFER_CPU_NANOS_PER_BYTE = 2;
   private static final long METADATA_CPU_NANOS = 500_000;
 
-  // The nested operations that the admission of a small replica's check or unlink covers.
-  private static final long RECLAIM_ALLOWANCE_BYTES = 512 << 10;
+  // The nested operations that the admission of a small replica's read or unlink covers.
+  private static final long REPLICA_ALLOWANCE_BYTES = 512 << 10;
   private static final long METADATA_ALLOWANCE_BYTES = 128 << 10;
   private static final long MIN_TRANSFER_ALLOWANCE_BYTES = 16 << 10;
 
@@ -84,6 +84,10 @@ public final class BackgroundScheduler {
   private final PacedQueue uplink = new PacedQueue(ResourceProfile.UPLINK, linkDelay);
   private final PacedQueue processors = new PacedQueue(ResourceProfile.PROCESSORS, runQueueDelay);
 
+  private final ClientLatencyController clientLatency =
+      new ClientLatencyController(System.nanoTime());
+  private final WorkRateQueue workRate = new WorkRateQueue();
+
   private final Cache<String, BandwidthCeiling> ceilings =
       CacheBuilder.newBuilder().expireAfterAccess(Duration.ofMinutes(1)).build();
 
@@ -120,6 +124,14 @@ public final class BackgroundScheduler {
 
   public PacedQueue getProcessors() {
     return processors;
+  }
+
+  public ClientLatencyController getClientLatency() {
+    return clientLatency;
+  }
+
+  public WorkRateQueue getWorkRate() {
+    return workRate;
   }
 
   /** Returns the resource for which work has waited most, if that was half of the last second. */
@@ -169,17 +181,22 @@ public final class BackgroundScheduler {
     return runDiskWork(writes, Work.createMetadataWork(/* entersWindow= */ true), operation);
   }
 
+  /** Runs the opening and reading of one replica, whose first few operations need no admission. */
+  public <T> T runReplicaRead(DiskOperation<T> operation) throws IOException {
+    return runReplicaWork(reads, System.nanoTime(), operation);
+  }
+
   /**
    * Runs the check of one replica before a deletion. It passes the work of moves, whose many
    * threads would otherwise starve it, and its first few nested operations need no admission.
    */
   public <T> T runReclaimRead(DiskOperation<T> operation) throws IOException {
-    return runReclaimWork(reads, operation);
+    return runReplicaWork(reads, System.nanoTime() - RECLAIM_PRIORITY_NANOS, operation);
   }
 
   /** Like {@link #runReclaimRead}, for the unlink of one replica. */
   public <T> T runReclaimWrite(DiskOperation<T> operation) throws IOException {
-    return runReclaimWork(writes, operation);
+    return runReplicaWork(writes, System.nanoTime() - RECLAIM_PRIORITY_NANOS, operation);
   }
 
   /** Like {@link #runMetadataRead}, before work that may also wait for something else. */
@@ -324,10 +341,11 @@ public final class BackgroundScheduler {
     return runAdmittedWork(new RunningWork(queue, work, 0), operation);
   }
 
-  private <T> T runReclaimWork(PacedQueue queue, DiskOperation<T> operation) throws IOException {
+  private <T> T runReplicaWork(PacedQueue queue, long priority, DiskOperation<T> operation)
+      throws IOException {
     Work work = Work.createMetadataWork(/* entersWindow= */ true);
-    admitDiskWork(queue, work, System.nanoTime() - RECLAIM_PRIORITY_NANOS);
-    return runAdmittedWork(new RunningWork(queue, work, RECLAIM_ALLOWANCE_BYTES), operation);
+    admitDiskWork(queue, work, priority);
+    return runAdmittedWork(new RunningWork(queue, work, REPLICA_ALLOWANCE_BYTES), operation);
   }
 
   private static <T> T runAdmittedWork(RunningWork running, DiskOperation<T> operation)
@@ -375,6 +393,7 @@ public final class BackgroundScheduler {
                 * Math.min(work.amount(), MAX_OPERATION_BYTES)
                 / MAX_OPERATION_BYTES;
     runQueueDelay.sampleCurrentThread(System.nanoTime());
+    workRate.awaitAdmission(WorkRateQueue.createCharge(work), priority);
     awaitProcessor(
         work.isMetadata()
             ? METADATA_CPU_NANOS

@@ -1,6 +1,7 @@
 package dev.mover.storage.access;
 
 import dev.mover.protocol.AccessResponse;
+import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.concurrent.WorkerThreads;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.Replica;
@@ -76,11 +77,14 @@ final class WriteQueue {
   private boolean commitBatch() {
     replica.getWriteGate().beginBatch();
     List<WriteBatch.Submission> batch = takeBatch();
+    long startNanos = System.nanoTime();
     try {
       commitSubmissions(batch);
     } finally {
       replica.getWriteGate().endBatch();
     }
+    long endNanos = System.nanoTime();
+    BackgroundScheduler.PROCESS.getClientLatency().recordCommit(endNanos - startNanos, endNanos);
     long version = replica.getRecord().getVersion();
     for (PendingWrite write : registeredWrites) {
       if (write.getContent().isEmpty()) {

@@ -36,6 +36,14 @@ public record StorageMetrics(
   }
 
   private static void addSchedulerMetrics(NodeMetrics metrics, BackgroundScheduler scheduler) {
+    metrics.addSample(
+        "storage.background.clients.backlog.ratio",
+        "The part of the last second in which background work waited because clients were slow",
+        scheduler.getWorkRate().getBacklogFraction());
+    metrics.addSample(
+        "storage.background.clients.target.seconds",
+        "The latency of clients' commits above which this node, as leader, slows background work",
+        scheduler.getClientLatency().getTargetSeconds());
     addDiskMetrics(metrics, "read", scheduler.getDiskReads());
     addDiskMetrics(metrics, "write", scheduler.getDiskWrites());
     metrics.addSample(

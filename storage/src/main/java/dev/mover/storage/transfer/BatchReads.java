@@ -49,9 +49,7 @@ final class BatchReads {
           () -> {
             for (Q item = remaining.poll(); item != null; item = remaining.poll()) {
               waitingCount.incrementAndGet();
-              BackgroundScheduler.PROCESS.awaitMetadataRead();
-              waitingCount.decrementAndGet();
-              results.add(tryRead(read, item));
+              results.add(tryRead(read, item, waitingCount::decrementAndGet));
             }
           });
     }
@@ -72,10 +70,19 @@ final class BatchReads {
     }
   }
 
-  private static <Q, R> Optional<R> tryRead(Read<Q, R> read, Q item) {
+  /** The scheduler bounds the cold replicas that all batches open at once. */
+  private static <Q, R> Optional<R> tryRead(Read<Q, R> read, Q item, Runnable admissionListener) {
     try {
-      return read.runRead(item);
-    } catch (IOException | InterruptedException e) {
+      return BackgroundScheduler.PROCESS.runReplicaRead(
+          () -> {
+            admissionListener.run();
+            try {
+              return read.runRead(item);
+            } catch (InterruptedException e) {
+              throw new IOException(e);
+            }
+          });
+    } catch (IOException e) {
       LOG.debug("A copy is left to its own transfer round", e);
       return Optional.empty();
     }

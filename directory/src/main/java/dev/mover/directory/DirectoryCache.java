@@ -279,7 +279,9 @@ public final class DirectoryCache implements Closeable {
       }
     }
     // A long load must not delay revocations.
-    if (!page.getPosition().equals(position)) {
+    if (page.getPosition().equals(position)) {
+      freshUntil = Deadline.after(STALENESS_THRESHOLD);
+    } else {
       followChanges();
     }
   }

@@ -43,7 +43,10 @@ public final class DirectoryMethods {
               ListChangedRoutesRequest.parser(),
               ListChangedRoutesResponse.parser());
 
-  /** Returns the page of all routes at a cursor, removed routes included. */
+  /**
+   * Returns the page of all routes at a cursor, removed routes included. A busy directory returns
+   * an empty page with the same cursor.
+   */
   public static final RpcMethod<StringValue, RouteChanges> LIST_ROUTES =
       new RpcMethod<>("directory.listRoutes", StringValue.parser(), RouteChanges.parser());
 

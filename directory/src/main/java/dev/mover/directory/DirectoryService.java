@@ -38,12 +38,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Implements {@link DirectoryMethods} on one member. */
 final class DirectoryService implements Closeable {
   private static final Duration WATCH_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration ROUTE_PAGE_TIMEOUT = Duration.ofMillis(250);
   private static final int PAGE_SIZE = 10_000;
   private static final int MAX_BATCH_BYTES = 4 << 20;
 
@@ -55,6 +58,11 @@ final class DirectoryService implements Closeable {
   private final BackupService backups;
   private final RedundancyCheck redundancyCheck;
   private final InstantSource clock;
+
+  /** Gateways that start together would otherwise leave no processor time for their lookups. */
+  private final Semaphore routePagePermits =
+      new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 3), /* fair= */ true);
+
   private volatile @Nullable MembershipView memberships;
 
   DirectoryService(
@@ -222,9 +230,7 @@ final class DirectoryService implements Closeable {
   private RouteChanges watchRoutes(ChangePosition position)
       throws IOException, InterruptedException {
     awaitServingState();
-    long historyId = getHistoryId();
-    ChangePosition current =
-        store.read(DirectoryStateMachine::getPosition).toBuilder().setHistoryId(historyId).build();
+    ChangePosition current = readPosition();
     if (!RouteIndex.isSameHistory(current, position)) {
       return RouteChanges.newBuilder().setPosition(current).setResyncRequired(true).build();
     }
@@ -233,7 +239,7 @@ final class DirectoryService implements Closeable {
     }
     RouteChanges.Builder changes =
         store.read(state -> state.listChanges(position, PAGE_SIZE)).toBuilder();
-    changes.getPositionBuilder().setHistoryId(historyId);
+    changes.getPositionBuilder().setHistoryId(current.getHistoryId());
     return changes.build();
   }
 
@@ -256,8 +262,35 @@ final class DirectoryService implements Closeable {
                 .build());
   }
 
-  private RouteChanges listRoutes(StringValue cursor) throws IOException {
+  /**
+   * A gateway follows revocations only between pages, so a long wait ends with an empty page. The
+   * first page cannot be one, because an empty next cursor ends the load.
+   */
+  private RouteChanges listRoutes(StringValue cursor) throws IOException, InterruptedException {
     awaitServingState();
+    if (cursor.getValue().isEmpty()) {
+      routePagePermits.acquire();
+    } else if (!routePagePermits.tryAcquire(ROUTE_PAGE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
+      return RouteChanges.newBuilder()
+          .setPosition(readPosition())
+          .setNextCursor(cursor.getValue())
+          .build();
+    }
+    try {
+      return readRoutePage(cursor);
+    } finally {
+      routePagePermits.release();
+    }
+  }
+
+  private ChangePosition readPosition() throws IOException {
+    long historyId = getHistoryId();
+    return store.read(DirectoryStateMachine::getPosition).toBuilder()
+        .setHistoryId(historyId)
+        .build();
+  }
+
+  private RouteChanges readRoutePage(StringValue cursor) throws IOException {
     DirectoryPage page =
         readPage(
             DirectoryQuery.newBuilder()

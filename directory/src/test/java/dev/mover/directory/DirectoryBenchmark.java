@@ -9,14 +9,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Stopwatch;
 import com.google.common.hash.Hashing;
+import com.google.common.math.Quantiles;
 import dev.mover.protocol.DirectoryCommand;
+import dev.mover.protocol.RouteChanges;
 import dev.mover.rpc.ClusterSecret;
+import dev.mover.rpc.RpcException;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.server.RpcServer;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.config.NodeConfig;
 import dev.mover.runtime.config.NodeRole;
 import dev.mover.runtime.file.DurableFiles;
+import dev.mover.runtime.time.Deadline;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
@@ -30,6 +34,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.rocksdb.RocksDB;
@@ -43,6 +50,7 @@ final class DirectoryBenchmark {
   private static final int RESOURCES_PER_BATCH = 500;
   private static final int MOVE_COUNT = 30_000;
   private static final int MOVE_CONCURRENCY = 50;
+  private static final int GATEWAY_COUNT = 64;
   private static final int REPEAT_COUNT = 3;
 
   private final Path root;
@@ -95,6 +103,7 @@ final class DirectoryBenchmark {
       for (int round = 0; round < REPEAT_COUNT; round++) {
         measureMoves(client, round);
         measureCache(client);
+        measureGatewayStart(client);
         printMemberUsage(client.getClusterView().getDirectoryLeaderId());
         killMembers(memberIds);
         measureSnapshot(memberIds.get(round));
@@ -165,6 +174,43 @@ final class DirectoryBenchmark {
         assertThat(cache.findByName(getName(index)).orElseThrow().getId()).isEqualTo(getId(index));
       }
     }
+  }
+
+  /** Measures lookups, on which gateways depend while they all load the routes. */
+  private void measureGatewayStart(DirectoryClient client) throws Exception {
+    Deadline end = Deadline.after(Duration.ofSeconds(10));
+    AtomicLong routeCount = new AtomicLong();
+    AtomicLong failureCount = new AtomicLong();
+    List<Long> lookupMillis = new ArrayList<>();
+    try (ExecutorService gateways = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int index = 0; index < GATEWAY_COUNT; index++) {
+        gateways.execute(
+            () -> {
+              String cursor = "";
+              while (!end.isExpired()) {
+                try {
+                  RouteChanges page = client.withTimeout(Duration.ofSeconds(5)).listRoutes(cursor);
+                  routeCount.addAndGet(page.getRoutesCount());
+                  cursor = page.getNextCursor();
+                } catch (RpcException _) {
+                  failureCount.incrementAndGet();
+                }
+              }
+            });
+      }
+      for (int index = 0; !end.isExpired(); index = (index + 97) % resourceCount) {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        assertThat(client.findResourceByName(getName(index))).isPresent();
+        lookupMillis.add(stopwatch.elapsed().toMillis());
+        Thread.sleep(10);
+      }
+    }
+    System.out.printf(
+        "%d loading gateways: %d routes, %d failed pages; lookup p50, p99 in ms: %s%n",
+        GATEWAY_COUNT,
+        routeCount.get(),
+        failureCount.get(),
+        Quantiles.percentiles().indexes(50, 99).compute(lookupMillis).values());
   }
 
   /** The member is stopped, so the time excludes a flush of its write buffers. */

@@ -13,6 +13,7 @@ final class DrainMove {
   private final String id;
   private final Candidate candidate;
   private final String destination;
+  private int runLength = 1;
   private long transferredBytes;
 
   // Both decay with the rate's period.
@@ -42,6 +43,15 @@ final class DrainMove {
 
   String getDestination() {
     return destination;
+  }
+
+  /** Returns the number of moves that began together with this one, itself included. */
+  int getRunLength() {
+    return runLength;
+  }
+
+  void setRunLength(int moveCount) {
+    runLength = moveCount;
   }
 
   long getTransferredBytes() {

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -60,6 +61,14 @@ public final class DrainScheduler {
 
   private static final int MAX_RUN_LENGTH = 64;
   private static final long MAX_RUN_BYTES = 4 << 20;
+
+  /** What each further move adds to the duration of a run on slow nodes, without any queueing. */
+  private static final Duration RUN_MEMBER_DURATION = Duration.ofMillis(10);
+
+  /** The window holds one run for each destination, within these bounds. */
+  private static final int MIN_CONCURRENT_RUN_COUNT = 4;
+
+  private static final int MAX_CONCURRENT_RUN_COUNT = 16;
 
   private final Map<String, Integer> placementAttemptsById = new HashMap<>();
   private final DrainQueue queue = new DrainQueue();
@@ -234,7 +243,8 @@ public final class DrainScheduler {
     DrainMove move = movesById.get(moveId);
     if (move != null && !relocations.isRelocated(move)) {
       long sizeBytes = move.getCandidate().sizeBytes();
-      window.recordMove(sizeBytes, duration, countWindowedMoves());
+      Duration othersWork = RUN_MEMBER_DURATION.multipliedBy(move.getRunLength() - 1);
+      window.recordMove(sizeBytes, duration.minus(othersWork), countWindowedMoves());
       destinations.recordDuration(move.getDestination(), sizeBytes, duration);
     }
   }
@@ -327,8 +337,10 @@ public final class DrainScheduler {
   private int computeRunLength(DrainRecord drain, Targets current) {
     int slotCount = Math.min(window.getSize(), getMaxMoveCount(drain, current) - bulkMoveCount);
     int sharedCount = Math.min(drain.getConcurrency(), queue.getSmallCount());
+    int runCount =
+        Math.clamp(current.countAvailable(), MIN_CONCURRENT_RUN_COUNT, MAX_CONCURRENT_RUN_COUNT);
     return Math.clamp(
-        Math.min(slotCount / 4, sharedCount / current.countAvailable()), 1, MAX_RUN_LENGTH);
+        Math.min(slotCount / runCount, sharedCount / current.countAvailable()), 1, MAX_RUN_LENGTH);
   }
 
   private Optional<String> chooseDestination(Targets current, Candidate candidate) {
@@ -372,6 +384,10 @@ public final class DrainScheduler {
         break;
       }
       run.add(assignMove(drain, next, destination, moveIds.get()));
+    }
+    for (DirectoryCommand command : run) {
+      Objects.requireNonNull(movesById.get(command.getBeginMove().getMoveId()))
+          .setRunLength(run.size());
     }
     isFillingWindow &= countFreeSlots(drain, current) > 0;
     return run;

@@ -216,6 +216,25 @@ final class DrainSchedulerTest {
   }
 
   @Test
+  void windowGrowsAlthoughLongerRunsTakeLonger() {
+    setConcurrency(2_048);
+    setCandidates(LongStream.range(1, 30_000).toArray());
+    NamespaceStatus[] namespaces = createDestinations(16);
+
+    int moveCount = 0;
+    for (int round = 0; round < 16; round++) {
+      moveCount = 0;
+      for (List<DirectoryCommand> run : planRuns(namespaces)) {
+        Duration duration = Duration.ofMillis(200 + 8L * run.size());
+        run.forEach(command -> finishMove(command.getBeginMove(), duration));
+        moveCount += run.size();
+      }
+    }
+
+    assertThat(moveCount).isEqualTo(2_048);
+  }
+
+  @Test
   void bulkMovesStartWhileBusyOnesFillTheWindow() {
     setConcurrency(256);
     long[] busySizes = LongStream.range(MIB, MIB + 200).toArray();

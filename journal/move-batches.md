@@ -1,0 +1,53 @@
+# Small moves in lockstep
+
+At full size `ff5981f7` switched about 750 small resources a second, and the [target](drain-cases.md) needs over 2,000. The destinations' processors were the busiest resource.
+Figures are measured, per repository of one 4 KiB file, as sums over a role's processes, without traffic and with each member on a journaled ext4 loop device.
+"Shared" means single runs on a 32-core host at a load average of 45–175, where counts repeat and CPU times vary by about 30%. CPU times exclude the JIT compiler.
+
+## One tiny move before and after
+
+Shared, 3,000 repositories, until the switch, in the third drain of the same processes.
+
+| | Before | After |
+|---|---|---|
+| Calls between nodes, without Raft and the directory, by reading | 11 | 10 for a batch of up to 64 |
+| Commits of namespaces' logs that a move awaits | 6 | 6 for a batch |
+| Syncs on each destination member | 2 rounds of `syncfs` | 1 round and 2 directory syncs for a batch |
+| CPU ms: destination; source; directory; coordinators; all, with the gateway | 12.7; 2.9; 1.8; 1.8; 19.7 | 5.6; 2.1; 1.9; 0.7; 10.8 |
+| System calls: destination; source; all | 697; 86; 926 | 278; 91; 451 |
+| Context switches | 151 | 56 |
+| Device writes and flushes: source | 2.1; 1.1 | 0.4; 0.2 |
+| JIT compiler, ms: first drain; third | 12.0; 2.4 | 8.0; 2.5 |
+
+Before, only 37% of a destination's samples wrote a repository. The rest was a thread for each job and each poll, the lookups of a restore that may meet older files, the marker, and compaction of the new replica.
+The source's system calls did not fall because its replicas were closed in the second run and open in the first.
+
+## Design
+
+- **The coordinator runs the same `MoveProcedure`s in lockstep**, and the destination's leader the same `TransferRoundProcedure`s. No command, guard or log format is new, so the simulator's result holds for batches.
+- **A move that deviates leaves.** The batch has no handling of corruption, full disks, payloads or pauses. It reports "not caught up", and the move's own round finds the cause.
+- **A new replica is renamed into place.** It needs no `incomplete` marker and no second sync for its state record, and stays closed until something uses it.
+- **One source member sends a batch**, selected by response time. Each member reads a replica's metadata for its check anyway, so only packs are a cost of sending.
+- **A replica that hangs is abandoned** after 3 s without any result, and the others continue.
+
+| Option | Why not |
+|---|---|
+| Combine the calls of independent moves by a timer, as for the directory | It keeps a thread and its wake-ups for each move on every node, and the timer would lengthen each pause. With 59 destinations, no batch forms unless placement makes runs |
+| Put the snapshot in the destination's log, and write the files later | The read-back needs the files before the source is empty, so every byte would be written twice for the same time |
+| One `Seal` for a batch | One write would reject them all |
+| Fewer files | Git needs `HEAD`, `refs/`, `objects/pack/` and the pack with its index; `config` and `.keep` stop it from deleting packs. A hard link shared by replicas would change the change time on which the last check before an unlink relies |
+| Read the source in disk order | A replica's blocks belong to ten inodes, and requests for different inodes merge only if they are submitted together, which needs `io_uring`. Not built |
+| `sync_file_range` and one fsync instead of `syncfs` | It relies on ext4's journal, and its writes do not merge. Not built |
+
+## Wrong guesses
+
+- **That batches of commands would save little** ([earlier entry](drain-coordination.md)). Applying is cheap, but each command had its own call, thread switch and often its own commit.
+- **That a large request reaches `syncfs` by itself.** The rate limiter granted any first request, and the busy period ended between batches, so a batch made 640 fsyncs and took over 1 s. A large request now starts a period of 5 s.
+- **That the fastest sender is the best.** A member that could serve nothing answered first, and its batches fell back to single moves. The next member is now asked.
+- **That the window needs no change.** A run's duration grows with its length, which the window took for a queue. In a model with 8 ms for each move it stopped at 226 of 2,048. It now subtracts 10 ms for each.
+
+## The storage interfaces
+
+`CopyStore` and `ResourceStore` are split by job and have no defaults, and no caller tests a store's class.
+`RestoreTransaction` covers only new replicas from whole snapshots. Folding `rebase/`, `undo/` and `mover-undo/` into it would delete no code, because a start must still recover those directories in the data of 0.3.0,
+and a large restore needs its files at their final path to resume and to relay.

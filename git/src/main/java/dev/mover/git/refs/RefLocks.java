@@ -1,5 +1,6 @@
 package dev.mover.git.refs;
 
+import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.time.Conditions;
 import java.io.Closeable;
 import java.io.IOException;
@@ -124,7 +125,9 @@ final class RefLocks implements Closeable {
 
   private static boolean isOwnLock(Path lock) throws IOException {
     try {
-      return Files.isSymbolicLink(lock) && Files.readSymbolicLink(lock).equals(OWNER_TARGET);
+      return !DurableFiles.isAbsent(lock)
+          && Files.isSymbolicLink(lock)
+          && Files.readSymbolicLink(lock).equals(OWNER_TARGET);
     } catch (NoSuchFileException | NotLinkException e) {
       return false;
     }

@@ -1,5 +1,6 @@
 package dev.mover.runtime.file;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.concurrent.ParallelTasks;
@@ -250,6 +251,20 @@ public final class DurableFiles {
   /** Unlike {@link Files#exists}, throws if the file system cannot tell, as after {@code EIO}. */
   public static boolean exists(Path path, LinkOption... options) throws IOException {
     return findAttributes(path, options).isPresent();
+  }
+
+  /**
+   * Like {@link Files#notExists} without following a link, which creates an exception in native
+   * code that costs ten times the system call.
+   */
+  public static boolean isAbsent(Path path) {
+    String name = path.toString();
+    if (!CharMatcher.ascii().matchesAllOf(name)) {
+      // The string may have lost bytes of the name.
+      return Files.notExists(path, LinkOption.NOFOLLOW_LINKS);
+    }
+    long result = SystemCalls.probeLink(name);
+    return result == -SystemCalls.ENOENT || result == -SystemCalls.ENOTDIR;
   }
 
   /** Unlike {@link Files#isDirectory}, throws if the file system cannot tell. */

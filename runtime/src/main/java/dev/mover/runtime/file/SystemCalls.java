@@ -38,6 +38,7 @@ public final class SystemCalls {
   public static final int ENXIO = 6;
 
   private static final int EINTR = 4;
+  static final int ENOTDIR = 20;
   private static final int O_CLOEXEC = 0x80000;
   private static final int OWNER_READ_WRITE = 0x180;
   private static final int PUNCH_HOLE_KEEP_SIZE = 3;
@@ -63,6 +64,9 @@ public final class SystemCalls {
           FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT, JAVA_INT),
           ERRNO,
           Linker.Option.firstVariadicArg(2));
+  private static final MethodHandle READLINK =
+      linkFunction(
+          "readlink", FunctionDescriptor.of(JAVA_LONG, ADDRESS, ADDRESS, JAVA_LONG), ERRNO);
   private static final MethodHandle CLOSE =
       linkFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
   private static final MethodHandle PREAD = linkFunction("pread", TRANSFER, ERRNO);
@@ -121,6 +125,16 @@ public final class SystemCalls {
       return (int)
           invokeFunction(
               state -> (int) OPEN.invokeExact(state, name, flags | O_CLOEXEC, OWNER_READ_WRITE));
+    }
+  }
+
+  /** Reads and discards the first byte of a symbolic link. Any other file gives EINVAL. */
+  static long probeLink(String path) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment name = arena.allocateFrom(path);
+      MemorySegment target = arena.allocate(1);
+      return invokeFunction(
+          state -> (long) READLINK.invokeExact(state, name, target, target.byteSize()));
     }
   }
 

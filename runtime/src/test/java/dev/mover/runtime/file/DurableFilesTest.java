@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -27,6 +28,21 @@ final class DurableFilesTest {
     assertThat(DurableFiles.isDirectory(file)).isFalse();
     assertThatThrownBy(() -> DurableFiles.exists(loop)).isInstanceOf(IOException.class);
     assertThatThrownBy(() -> DurableFiles.isDirectory(loop)).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void isAbsentAgreesWithTheJdk() throws IOException {
+    Files.createFile(directory.resolve("file"));
+    Files.createSymbolicLink(directory.resolve("dangling"), Path.of("absent"));
+    Files.createSymbolicLink(directory.resolve("loop"), Path.of("loop"));
+
+    for (String name :
+        List.of(".", "file", "file/child", "absent", "dangling", "loop", "loop/child")) {
+      Path path = directory.resolve(name);
+      assertThat(DurableFiles.isAbsent(path))
+          .as(name)
+          .isEqualTo(Files.notExists(path, LinkOption.NOFOLLOW_LINKS));
+    }
   }
 
   @Test

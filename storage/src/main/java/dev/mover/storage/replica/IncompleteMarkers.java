@@ -50,7 +50,9 @@ final class IncompleteMarkers {
   /** A marker that survives a failure or a crash is removed when the replica is next opened. */
   void removeMarker(CopyId id) {
     try {
-      Files.deleteIfExists(getPath(id));
+      if (!DurableFiles.isAbsent(getPath(id))) {
+        Files.deleteIfExists(getPath(id));
+      }
     } catch (IOException e) {
       LOG.warn("Cannot delete {}: {}", getPath(id), e.toString());
     }

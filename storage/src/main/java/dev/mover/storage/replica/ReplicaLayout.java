@@ -113,13 +113,12 @@ public final class ReplicaLayout {
 
   /** Returns true if the file system cannot tell. */
   public boolean isQuarantined(CopyId id) {
-    return !Files.notExists(
-        quarantineDirectory.resolve(Copies.formatId(id)), LinkOption.NOFOLLOW_LINKS);
+    return !DurableFiles.isAbsent(quarantineDirectory.resolve(Copies.formatId(id)));
   }
 
   /** Returns false only if neither directory of replicas has an entry for {@code id}. */
   public boolean hasEntry(CopyId id) {
-    return isQuarantined(id) || !Files.notExists(locateReplica(id), LinkOption.NOFOLLOW_LINKS);
+    return isQuarantined(id) || !DurableFiles.isAbsent(locateReplica(id));
   }
 
   /** Renames the directory {@code path} of a replica to the expected path of {@code record}. */
@@ -279,7 +278,7 @@ public final class ReplicaLayout {
                 DurableFiles.deleteGradually(files);
                 return files;
               });
-      if (DurableFiles.exists(entry, LinkOption.NOFOLLOW_LINKS)) {
+      if (!DurableFiles.isAbsent(entry) && DurableFiles.exists(entry, LinkOption.NOFOLLOW_LINKS)) {
         SavedReplicas.saveRemainder(entry, copiesDirectory);
       }
       checkedFiles.remove(entry);

@@ -85,7 +85,7 @@ public final class Settings {
           "storage.maxOpenReplicas",
           "8192",
           SettingParsers::parsePositiveInteger,
-          "Replicas that a storage node keeps open.");
+          "Replicas that a storage node keeps open, besides the repositories that await a checkpoint.");
   public static final Setting<Duration> STORAGE_SHUTDOWN_TIMEOUT =
       define(
           "storage.shutdownTimeout",

@@ -1,7 +1,6 @@
 package dev.mover.storage.replica;
 
 import com.google.common.annotations.VisibleForTesting;
-import com.google.common.collect.Iterables;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.runtime.background.BackgroundScheduler;
@@ -15,8 +14,8 @@ import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,8 +42,7 @@ public final class ReplicaMaintenance {
   /** The most that a store writes before it deletes the files that the output replaces. */
   private static final long MAX_COMPACTION_BYTES = 512 << 20;
 
-  /** The part of each limit on open stores that dirty ones keep against more recently used ones. */
-  private static final double DIRTY_FRACTION = 0.875;
+  private static final double MAX_BUFFERING_FRACTION = 0.75;
 
   private record Usage(Replica replica, long idleNanos, long heapBytes) {}
 
@@ -100,9 +98,9 @@ public final class ReplicaMaintenance {
   }
 
   /**
-   * Closes the stores that are idle, and the least recently used ones past either limit. Closing a
-   * dirty store costs a flush, so those have first claim on most of each limit: a scan of all
-   * replicas, as by a drain, then evicts only clean ones.
+   * Closes the stores that are idle, and the least recently used ones past either limit. A store
+   * that buffers unflushed changes is left to the next checkpoint, whose flushes share their syncs,
+   * unless such stores take most of the memory.
    */
   public void closeIdleReplicas() throws IOException {
     long nowNanos = System.nanoTime();
@@ -115,41 +113,31 @@ public final class ReplicaMaintenance {
             .sorted(Comparator.comparingLong(Usage::idleNanos))
             .toList();
     long maxBytes = heapUsage.getLimitBytes();
-    Set<Usage> keptUsages = new HashSet<>();
-    addWithinLimits(
-        keptUsages,
-        Iterables.filter(usages, usage -> usage.replica().hasUnflushedChanges()),
-        (long) (DIRTY_FRACTION * maxOpenReplicas),
-        (long) (DIRTY_FRACTION * maxBytes),
-        replicas.isDeletingInBulk() ? Long.MAX_VALUE : IDLE_TIMEOUT_NANOS);
-    addWithinLimits(keptUsages, usages, maxOpenReplicas, maxBytes, IDLE_TIMEOUT_NANOS);
-    heapUsage.setBytes(usages.stream().mapToLong(Usage::heapBytes).sum());
+    long totalBytes = 0;
+    List<Usage> closableUsages = new ArrayList<>();
+    for (Usage usage : usages) {
+      if (usage.replica().hasUnflushedChanges()
+          && usage.replica().canDeferFlush()
+          && totalBytes + usage.heapBytes() <= MAX_BUFFERING_FRACTION * maxBytes) {
+        totalBytes += usage.heapBytes();
+      } else {
+        closableUsages.add(usage);
+      }
+    }
+    int keptCount = 0;
+    for (Usage usage : closableUsages) {
+      totalBytes += usage.heapBytes();
+      if (usage.idleNanos() < IDLE_TIMEOUT_NANOS
+          && keptCount < maxOpenReplicas
+          && totalBytes <= maxBytes) {
+        keptCount++;
+      }
+    }
+    heapUsage.setBytes(totalBytes);
     ParallelTasks.runAll(
-        usages.stream().filter(usage -> !keptUsages.contains(usage)).toList(),
+        closableUsages.subList(keptCount, closableUsages.size()),
         CLOSE_CONCURRENCY,
         usage -> usage.replica().closeIfIdle(nowNanos - usage.idleNanos()));
-  }
-
-  /** Adds {@code candidates} in order, until one is idle or would exceed a limit. */
-  private static void addWithinLimits(
-      Set<Usage> keptUsages,
-      Iterable<Usage> candidates,
-      long maxCount,
-      long maxBytes,
-      long idleTimeoutNanos) {
-    long totalBytes = keptUsages.stream().mapToLong(Usage::heapBytes).sum();
-    for (Usage usage : candidates) {
-      if (keptUsages.contains(usage)) {
-        continue;
-      }
-      totalBytes += usage.heapBytes();
-      if (usage.idleNanos() >= idleTimeoutNanos
-          || keptUsages.size() >= maxCount
-          || totalBytes > maxBytes) {
-        return;
-      }
-      keptUsages.add(usage);
-    }
   }
 
   /** Lets each current replica that was flushed since its last compaction compact its files. */

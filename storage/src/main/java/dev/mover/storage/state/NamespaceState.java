@@ -73,6 +73,10 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   private final MissingReplicas missingReplicas;
   private final TombstoneRepairer tombstoneRepairer;
   private final AtomicLong writeCount = new AtomicLong();
+
+  /** The highest index for which another member has requested a checkpoint in vain. */
+  private final AtomicLong awaitedIndex = new AtomicLong();
+
   private final Map<CopyId, Cutover> cutovers = new ConcurrentHashMap<>();
   private final Map<CopyId, CopyRecord> pendingDeletions = new ConcurrentHashMap<>();
 
@@ -120,6 +124,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
         PeerMethods.FETCH_CHECKPOINT,
         (request, exchange) -> {
           if (durableIndex < request.getIndex()) {
+            awaitedIndex.accumulateAndGet(request.getIndex(), Math::max);
             group.getLog().requestCheckpoint();
             throw new RpcException(
                 RpcException.Status.UNAVAILABLE,
@@ -341,6 +346,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   @Override
   public boolean prefersLaterCheckpoint() {
     return replicas.isDeletingInBulk()
+        && awaitedIndex.get() <= durableIndex
         && diskSpace.getFreeBytes() >= PayloadCollector.MAX_BYTES_PER_CHECKPOINT
         && !diskSpace.needsCheckpoint();
   }

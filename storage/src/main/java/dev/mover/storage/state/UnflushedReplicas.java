@@ -50,7 +50,11 @@ final class UnflushedReplicas {
 
   private static final int MIN_FLUSH_CONCURRENCY = 16;
 
-  private static final Duration MAX_SPREAD_DURATION = Duration.ofMinutes(2);
+  private static final Duration MAX_SPREAD_DURATION = Duration.ofMinutes(3);
+
+  /** No flush starts in this part of a spread checkpoint, so a short drain ends before any. */
+  private static final double SPREAD_START_FRACTION = 1.0 / 3;
+
   private static final Duration SPREAD_POLL_INTERVAL = Duration.ofMillis(50);
 
   /** This many flushes start together, so that they share their syncs. */
@@ -105,7 +109,10 @@ final class UnflushedReplicas {
                   orderFlushes(versions).stream(),
                   (entry, index) -> {
                     if (index % SPREAD_STEP_COUNT == 0) {
-                      awaitProgress((double) index / versions.size(), duration);
+                      awaitProgress(
+                          SPREAD_START_FRACTION
+                              + (1 - SPREAD_START_FRACTION) * index / versions.size(),
+                          duration);
                     }
                     return entry;
                   })

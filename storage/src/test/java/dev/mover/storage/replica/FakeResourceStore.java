@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class FakeResourceStore implements ResourceStore {
   ResourceKind kind = ResourceKind.VOLUME;
   long storedVersion = -1;
+  boolean buffersChanges;
   long heapBytes;
   long sizeBytes;
   int maintenanceCount;
@@ -223,7 +224,7 @@ public final class FakeResourceStore implements ResourceStore {
 
     @Override
     public Optional<WriteBuffer> findWriteBuffer() {
-      return Optional.empty();
+      return buffersChanges ? Optional.of(_ -> this) : Optional.empty();
     }
 
     @Override

@@ -74,15 +74,18 @@ final class ReplicaMaintenanceTest {
   }
 
   @Test
-  void scanOfCleanReplicasEvictsOnlyTheDirtyOnesBeyondTheirShare() throws IOException {
+  void bufferingStoresAreEvictedOnlyBeyondTheirShareOfTheMemory() throws IOException {
+    MemoryBudget budget = new MemoryBudget(1 << 30);
     FakeResourceStore format = new FakeResourceStore();
+    format.buffersChanges = true;
+    format.heapBytes = budget.getMaxBytes(MemoryPool.OPEN_REPLICAS) / 5;
     ReplicaSet replicas = TestReplicas.createReplicaSet(directory, format);
     List<Replica> opened = new ArrayList<>();
     for (int epoch = 1; epoch <= 10; epoch++) {
       opened.add(openReplica(replicas, epoch, /* isDirty= */ epoch <= 4));
     }
 
-    new ReplicaMaintenance(replicas, 4, new MemoryBudget(1 << 30)).closeIdleReplicas();
+    new ReplicaMaintenance(replicas, 1, budget).closeIdleReplicas();
 
     assertThat(replicas.getOpenReplicas())
         .containsExactlyInAnyOrder(opened.get(1), opened.get(2), opened.get(3), opened.getLast());

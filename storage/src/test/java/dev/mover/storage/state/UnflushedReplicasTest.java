@@ -74,11 +74,15 @@ final class UnflushedReplicasTest {
     FutureTask<Boolean> checkpoint = new FutureTask<>(() -> unflushed.flushReplicas(versions));
 
     Thread thread = Thread.ofPlatform().daemon().start(checkpoint);
+    assertThat(thread.join(Duration.ofMillis(300))).isFalse();
+    assertThat(flushedCount.getAsLong()).isZero();
+
+    unflushed.addReplica(createReplica(), 34);
     Conditions.waitUntil(() -> flushedCount.getAsLong() >= 64, TIMEOUT);
     assertThat(thread.join(Duration.ofMillis(300))).isFalse();
     assertThat(flushedCount.getAsLong()).isEqualTo(64);
 
-    unflushed.addReplica(createReplica(), 50);
+    unflushed.addReplica(createReplica(), 33);
     assertThat(checkpoint).succeedsWithin(TIMEOUT.dividedBy(2)).isEqualTo(true);
     assertThat(flushedCount.getAsLong()).isEqualTo(128);
   }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The number of moves that a drain runs at once. It starts small, because the first moves cost
@@ -32,9 +33,15 @@ final class DrainWindow {
   /** Concurrent moves share file system syncs, which start only a few times a second. */
   private static final Duration MIN_BASE_DURATION = Duration.ofMillis(200);
 
+  /** A smaller reduction changes the durations less than their noise does. */
+  private static final double MAX_TESTED_FRACTION = 0.7;
+
+  private record Round(int size, long medianNanos) {}
+
   private final List<Long> durationsNanos = new ArrayList<>();
   private long baseNanos = Long.MAX_VALUE;
-  private boolean wasRoundSlow;
+  private @Nullable Round firstSlowRound;
+  private int previousSize;
   private int roundMoveCount;
   private int maxConcurrentCount;
   private int size = INITIAL_SIZE;
@@ -67,27 +74,50 @@ final class DrainWindow {
     if (++roundMoveCount < Math.max(Math.min(getSize(), MIN_SIZE), maxConcurrentCount)) {
       return;
     }
-    double factor = computeTargetRatio();
-    // One slow round usually has another cause, such as a checkpoint.
-    boolean isFirstSlowRound = factor < 1 && !wasRoundSlow;
-    wasRoundSlow = factor < 1;
-    factor = isFirstSlowRound ? 1 : Math.clamp(factor, 1 / MAX_FACTOR, MAX_FACTOR);
-    size = Math.max(INITIAL_SIZE, (int) (Math.min(getSize(), maxConcurrentCount) * factor));
+    size = Math.max(INITIAL_SIZE, computeNextSize(Math.min(getSize(), maxConcurrentCount)));
+    durationsNanos.clear();
     roundMoveCount = 0;
     maxConcurrentCount = 0;
   }
 
-  private double computeTargetRatio() {
+  private int computeNextSize(int usedSize) {
     if (durationsNanos.isEmpty()) {
-      return MAX_FACTOR;
+      return (int) (MAX_FACTOR * usedSize);
     }
     Collections.sort(durationsNanos);
-    long medianNanos = Math.max(1, durationsNanos.get(durationsNanos.size() / 2));
-    durationsNanos.clear();
+    Round round = new Round(usedSize, Math.max(1, durationsNanos.get(durationsNanos.size() / 2)));
     // The minimum size measures the base again, in case the cluster is slow for another reason.
-    baseNanos = maxConcurrentCount <= MIN_SIZE ? medianNanos : Math.min(baseNanos, medianNanos);
-    return TARGET_FACTOR
-        * (double) Math.max(baseNanos, MIN_BASE_DURATION.toNanos())
-        / (double) medianNanos;
+    baseNanos =
+        maxConcurrentCount <= MIN_SIZE
+            ? round.medianNanos()
+            : Math.min(baseNanos, round.medianNanos());
+    double targetNanos = TARGET_FACTOR * (double) Math.max(baseNanos, MIN_BASE_DURATION.toNanos());
+    double factor =
+        Math.clamp(targetNanos / (double) round.medianNanos(), 1 / MAX_FACTOR, MAX_FACTOR);
+    int precedingSize = previousSize;
+    previousSize = usedSize;
+    if (factor >= 1) {
+      firstSlowRound = null;
+    } else if (firstSlowRound == null) {
+      // One slow round usually has another cause, such as a checkpoint.
+      firstSlowRound = round;
+      return usedSize;
+    } else if (isReductionIneffective(firstSlowRound, precedingSize, round)) {
+      int restoredSize = firstSlowRound.size();
+      baseNanos = round.medianNanos();
+      firstSlowRound = null;
+      return restoredSize;
+    }
+    return (int) (usedSize * factor);
+  }
+
+  /**
+   * Moves that only wait for each other become shorter in proportion to the size. Those of {@code
+   * round} may have begun under {@code precedingSize}.
+   */
+  private static boolean isReductionIneffective(Round first, int precedingSize, Round round) {
+    double sizeFraction = (double) precedingSize / first.size();
+    return sizeFraction <= MAX_TESTED_FRACTION
+        && (double) round.medianNanos() > Math.sqrt(sizeFraction) * (double) first.medianNanos();
   }
 }

@@ -84,6 +84,20 @@ final class DrainWindowTest {
     assertThat(getSize()).isGreaterThanOrEqualTo(256);
   }
 
+  /** As when large moves begin to share the source's processors. */
+  @Test
+  void sizeReturnsAfterTwoReductionsThatDoNotShortenTheMoves() {
+    runRounds(Duration.ofMillis(200), /* saturatingCount= */ 600, /* concurrency= */ 2_048);
+    int size = getSize();
+
+    for (int round = 0; round < 4; round++) {
+      runRound(Duration.ofSeconds(1));
+      assertThat(getSize()).isGreaterThanOrEqualTo(size / 4);
+    }
+
+    assertThat(getSize()).isEqualTo(size);
+  }
+
   private void runRound(Duration duration) {
     int size = getSize();
     for (int count = 0; count < size; count++) {

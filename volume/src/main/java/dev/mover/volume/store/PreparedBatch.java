@@ -71,9 +71,4 @@ record PreparedBatch(List<PreparedBatch.Step> steps, int maxBodyBytes, boolean n
 
   @Override
   public void setContext(int groupFeatureLevel, ImportCondition importCondition) {}
-
-  @Override
-  public boolean needsSpace() {
-    return true;
-  }
 }

@@ -11,3 +11,5 @@ Adoption must create `left` in the second case, so it also does in the first. An
 A new record cannot cover the writes that 0.1.0 and 0.2.0 have already accepted.
 
 **Test.** `ImportRaceTest.adoptionUndoesNoDeletionThatPrecedesTheFirstImport` is expected to fail.
+
+Fixed by [the reflog](../reflog.md#the-importer), in which `--adopt` looks for deletions and rewinds. History before the reflog remains a limit.

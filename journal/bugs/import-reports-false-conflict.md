@@ -14,3 +14,5 @@ encoded 16 MB of attributes for 2,000 names and 1.6 GB for 20,000. Five million 
 would overwrite reversals again. The set would have to be stored with the replica's refs, and be part of its digest, moves and repairs. That change of the stored format was not tried.
 
 **Test.** `ClientChangedRefsTest.importOfAnUnchangedRefIsAdmittedAfterClientsHaveChangedManyOthers` is expected to fail.
+
+Fixed by [the reflog](../reflog.md#the-importer), which has every changed name.

@@ -19,3 +19,5 @@ An independent test by a model showed that it hid a real loss (restore-trusts-ol
 and a repeated restore kept the older value of a lost tag with exit status 0. That is worse than a false conflict. Trusting only copies that were staged at feature level 3 might work, and was not tried.
 
 **Cost.** Two requests for each such ref.
+
+Fixed by [the reflog](../reflog.md#the-importer): an exported value that it has after the baseline's was replaced, not lost. It has no values of HEAD, which still needs the copy's history.

@@ -1,5 +1,6 @@
 package dev.mover.cli;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -120,7 +121,28 @@ class RepositoryMetadataTest extends ImportTestBase {
   }
 
   @Test
-  void importOfAReplicaKeepsItsPolicy() throws Exception {
+  void damagedPolicyOfAnExportStopsARestoreUntilTheNextExport() throws Exception {
+    String export = "repo export %s --to %s/backup".formatted(name, directory);
+    Path exported = directory.resolve("backup/" + name + ".git");
+    String restore = "repo import %s --name %s-copy --state-dir %s/state".formatted(exported, name, directory);
+    runner.runJson("repo policy " + name + " --hide refs/pull/*");
+    runner.runJson(export);
+    assertThat(runner.runJson(export).at("/0/status").asText()).isEqualTo("UNCHANGED");
+    pushHistory();
+    runner.runJson(export);
+    Files.writeString(exported.resolve("mover-export.metadata.json"), "{}");
+
+    CommandRunner.Result refusal = runner.runCommand(restore);
+    assertThat(refusal.exitStatus()).isOne();
+    assertThat(refusal.standardOutput() + refusal.standardError()).contains("cannot read the policy");
+    runner.runJson(export);
+    runner.runJson(restore);
+
+    assertPolicyIsEnforced(userUrl.replace(name, name + "-copy"));
+    assertThat(describeEntries(name + "-copy", "RESTORE")).hasSize(3003);
+  }
+
+  @Test void importOfAReplicaKeepsItsPolicy() throws Exception {
     pushHistory();
 
     runner.runJson(

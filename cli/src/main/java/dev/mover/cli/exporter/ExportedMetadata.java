@@ -1,5 +1,6 @@
 package dev.mover.cli.exporter;
 
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -41,11 +42,20 @@ public record ExportedMetadata(String hash, JsonNode policy, long reflogBytes, J
       new ExportedMetadata(
           ObjectId.zeroId().name(), NullNode.getInstance(), 0, NullNode.getInstance());
 
+  public ExportedMetadata {
+    Objects.requireNonNull(hash, "hash is required");
+    Objects.requireNonNull(policy, "policy is required");
+    Objects.requireNonNull(lastEntry, "lastEntry is required");
+  }
+
   public static Optional<ExportedMetadata> readFrom(Path directory) throws IOException {
     Path file = directory.resolve(FILE_NAME);
-    return DurableFiles.exists(file)
-        ? Optional.of(JsonFiles.read(file, ExportedMetadata.class))
-        : Optional.empty();
+    try {
+      return DurableFiles.exists(file) ? Optional.of(JsonFiles.read(file, ExportedMetadata.class)) : Optional.empty();
+    } catch (IOException e) {
+      throw new IOException(
+          "cannot read the policy, which may hide refs; export again, or delete its file to restore only the refs: " + e.getMessage(), e);
+    }
   }
 
   public long countEntries() {
@@ -87,7 +97,7 @@ public record ExportedMetadata(String hash, JsonNode policy, long reflogBytes, J
   static boolean updateFiles(Path directory, FetchClient source, TemporaryFiles temporaryFiles)
       throws IOException {
     String hash = source.getListedMetadataHash();
-    ExportedMetadata previous = readFrom(directory).orElse(NONE);
+    ExportedMetadata previous = readForUpdate(directory);
     if (hash == null || hash.equals(previous.hash)) {
       return false;
     }
@@ -95,13 +105,13 @@ public record ExportedMetadata(String hash, JsonNode policy, long reflogBytes, J
     Path reflogFile = directory.resolve(REFLOG_FILE_NAME);
     ExportedMetadata base = previous;
     if (!previous.isPrefixOf(reflog, reflogFile)) {
-      // A recovery has lost entries, of which this may be the only record.
+      // If a recovery has lost entries, this may be their only record.
       if (DurableFiles.exists(reflogFile)) {
         temporaryFiles.commitFile(
             Files.copy(reflogFile, temporaryFiles.allocatePath()),
             directory.resolve(REFLOG_FILE_NAME + "-" + RandomIds.generateId()));
       }
-      base = new ExportedMetadata("", previous.policy, 0, NullNode.getInstance());
+      base = new ExportedMetadata("", source.readPolicy(), 0, NullNode.getInstance());
       base.writeTo(directory, temporaryFiles);
     }
     Optional<JsonNode> newest = reflog.findLastEntry(Long.MAX_VALUE);
@@ -128,9 +138,17 @@ public record ExportedMetadata(String hash, JsonNode policy, long reflogBytes, J
     }
   }
 
+  /** A damaged file is written again. */
+  private static ExportedMetadata readForUpdate(Path directory) {
+    try {
+      return readFrom(directory).orElse(NONE);
+    } catch (IOException e) {
+      return new ExportedMetadata("", NONE.policy, 0, NONE.lastEntry);
+    }
+  }
+
   private boolean isPrefixOf(ReflogClient reflog, Path reflogFile) throws IOException {
-    return countEntries() == 0
-        || (reflogFile.toFile().length() >= reflogBytes
+    return countEntries() == 0 ? reflogFile.toFile().length() == 0 : (reflogFile.toFile().length() >= reflogBytes
             && reflog.findLastEntry(countEntries()).equals(Optional.of(lastEntry)));
   }
 

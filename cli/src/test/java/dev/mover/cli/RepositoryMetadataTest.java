@@ -1,11 +1,11 @@
 package dev.mover.cli;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -124,7 +124,8 @@ class RepositoryMetadataTest extends ImportTestBase {
   void damagedPolicyOfAnExportStopsARestoreUntilTheNextExport() throws Exception {
     String export = "repo export %s --to %s/backup".formatted(name, directory);
     Path exported = directory.resolve("backup/" + name + ".git");
-    String restore = "repo import %s --name %s-copy --state-dir %s/state".formatted(exported, name, directory);
+    String restore =
+        "repo import %s --name %s-copy --state-dir %s/state".formatted(exported, name, directory);
     runner.runJson("repo policy " + name + " --hide refs/pull/*");
     runner.runJson(export);
     assertThat(runner.runJson(export).at("/0/status").asText()).isEqualTo("UNCHANGED");
@@ -134,7 +135,8 @@ class RepositoryMetadataTest extends ImportTestBase {
 
     CommandRunner.Result refusal = runner.runCommand(restore);
     assertThat(refusal.exitStatus()).isOne();
-    assertThat(refusal.standardOutput() + refusal.standardError()).contains("cannot read the policy");
+    assertThat(refusal.standardOutput() + refusal.standardError())
+        .contains("cannot read the policy");
     runner.runJson(export);
     runner.runJson(restore);
 
@@ -142,7 +144,8 @@ class RepositoryMetadataTest extends ImportTestBase {
     assertThat(describeEntries(name + "-copy", "RESTORE")).hasSize(3003);
   }
 
-  @Test void importOfAReplicaKeepsItsPolicy() throws Exception {
+  @Test
+  void importOfAReplicaKeepsItsPolicy() throws Exception {
     pushHistory();
 
     runner.runJson(

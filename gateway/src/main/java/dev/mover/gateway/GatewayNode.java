@@ -25,6 +25,7 @@ import dev.mover.gateway.push.PushAdmission;
 import dev.mover.gateway.routing.Router;
 import dev.mover.gateway.smarthttp.GitService;
 import dev.mover.gateway.smarthttp.PushHandler;
+import dev.mover.gateway.smarthttp.RepositoryWriter;
 import dev.mover.gateway.smarthttp.SpoolFactory;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.NodeHeartbeat;
@@ -222,14 +223,10 @@ public final class GatewayNode implements Closeable {
       throws IOException {
     PushAdmission admission =
         new PushAdmission(authors, components.register(PreReceiveWebhook.fromSettings(settings)));
+    RepositoryWriter writer =
+        components.register(new RepositoryWriter(router, authorizer, admission));
     PushHandler pushes =
-        components.register(
-            new PushHandler(
-                router,
-                authorizer,
-                admission,
-                spools,
-                settings.get(Settings.GATEWAY_MAX_PUSH_SIZE)));
+        new PushHandler(writer, spools, settings.get(Settings.GATEWAY_MAX_PUSH_SIZE));
     GitService service =
         new GitService(
             authenticator,

@@ -15,6 +15,7 @@ import dev.mover.gateway.push.PushAdmission;
 import dev.mover.gateway.routing.Router;
 import dev.mover.gateway.smarthttp.GitService;
 import dev.mover.gateway.smarthttp.PushHandler;
+import dev.mover.gateway.smarthttp.RepositoryWriter;
 import dev.mover.gateway.smarthttp.SpoolFactory;
 import dev.mover.runtime.memory.MemoryBudget;
 import java.io.ByteArrayInputStream;
@@ -77,13 +78,12 @@ abstract class GitServiceFixture {
             new Authorizer(cluster),
             router,
             spools,
-            closer.register(
-                new PushHandler(
-                    router,
-                    new Authorizer(cluster),
-                    new PushAdmission(AUTHORS, webhook),
-                    spools,
-                    MAX_PUSH_BYTES)),
+            new PushHandler(
+                closer.register(
+                    new RepositoryWriter(
+                        router, new Authorizer(cluster), new PushAdmission(AUTHORS, webhook))),
+                spools,
+                MAX_PUSH_BYTES),
             maxRequestCount);
     port =
         closer

@@ -1,6 +1,5 @@
 package dev.mover.cli.exporter;
 
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -20,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.eclipse.jgit.lib.ObjectId;
@@ -51,10 +51,14 @@ public record ExportedMetadata(String hash, JsonNode policy, long reflogBytes, J
   public static Optional<ExportedMetadata> readFrom(Path directory) throws IOException {
     Path file = directory.resolve(FILE_NAME);
     try {
-      return DurableFiles.exists(file) ? Optional.of(JsonFiles.read(file, ExportedMetadata.class)) : Optional.empty();
+      return DurableFiles.exists(file)
+          ? Optional.of(JsonFiles.read(file, ExportedMetadata.class))
+          : Optional.empty();
     } catch (IOException e) {
       throw new IOException(
-          "cannot read the policy, which may hide refs; export again, or delete its file to restore only the refs: " + e.getMessage(), e);
+          "cannot read the policy, which may hide refs; export again, or delete its file to restore only the refs: "
+              + e.getMessage(),
+          e);
     }
   }
 
@@ -148,7 +152,9 @@ public record ExportedMetadata(String hash, JsonNode policy, long reflogBytes, J
   }
 
   private boolean isPrefixOf(ReflogClient reflog, Path reflogFile) throws IOException {
-    return countEntries() == 0 ? reflogFile.toFile().length() == 0 : (reflogFile.toFile().length() >= reflogBytes
+    return countEntries() == 0
+        ? reflogFile.toFile().length() == 0
+        : (reflogFile.toFile().length() >= reflogBytes
             && reflog.findLastEntry(countEntries()).equals(Optional.of(lastEntry)));
   }
 

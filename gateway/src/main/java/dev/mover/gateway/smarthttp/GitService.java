@@ -163,7 +163,7 @@ public final class GitService implements HttpService {
     return authorizer.resolveName(request.claims(), ResourceKind.REPOSITORY, request.path().name());
   }
 
-  /** A push reports its refusal for each ref, so {@link PushHandler} checks the name. */
+  /** A push reports its refusal for each ref, so {@link RepositoryWriter} checks the name. */
   private static boolean mayHaveStaleName(GitRequest request, AccessException refusal) {
     return request.path().endpoint() != GitPath.Endpoint.RECEIVE_PACK
         && Authorizer.mayHaveStaleName(request.claims(), refusal);

@@ -93,7 +93,7 @@ record ImportHandler(Router router, SpoolFactory spools, PushHandler pushes) {
           repository,
           request.condition(),
           GitRequests.encodeImport(author, request.header(), spool),
-          PushHandler.computeTransferAllowance(spool.getSizeBytes()));
+          RepositoryWriter.computeTransferAllowance(spool.getSizeBytes()));
     } catch (AccessException e) {
       if (e.getReason() == FailureReason.FENCED) {
         throw HttpError.refused(

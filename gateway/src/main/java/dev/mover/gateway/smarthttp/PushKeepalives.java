@@ -1,6 +1,5 @@
 package dev.mover.gateway.smarthttp;
 
-import dev.mover.gateway.http.Exchange;
 import dev.mover.git.wire.PushReport;
 import dev.mover.git.wire.PushRequest;
 import dev.mover.runtime.concurrent.PeriodicTask;
@@ -25,8 +24,8 @@ final class PushKeepalives implements Closeable {
   }
 
   /** Sends keepalives until the result is closed. The caller writes nothing meanwhile. */
-  Registration registerPush(PushRequest request, Exchange exchange) {
-    Registration registration = new Registration(request, exchange);
+  Registration registerPush(PushRequest request, RepositoryWriter.Client client) {
+    Registration registration = new Registration(request, client);
     registrations.add(registration);
     return registration;
   }
@@ -40,11 +39,11 @@ final class PushKeepalives implements Closeable {
     private final long startNanos = System.nanoTime();
     private final ReentrantLock responseLock = new ReentrantLock();
     private final PushRequest request;
-    private final Exchange exchange;
+    private final RepositoryWriter.Client client;
 
-    Registration(PushRequest request, Exchange exchange) {
+    Registration(PushRequest request, RepositoryWriter.Client client) {
       this.request = request;
-      this.exchange = exchange;
+      this.client = client;
     }
 
     /** Closes this registration and then runs {@code action}, without blocking the caller. */
@@ -74,7 +73,7 @@ final class PushKeepalives implements Closeable {
       }
       try {
         if (registrations.contains(this)) {
-          PushReport.writeKeepalive(request, exchange.getResponseBody());
+          PushReport.writeKeepalive(request, client.getKeepaliveOutput());
         }
       } catch (IOException e) {
         // The client has disconnected. The push continues, and its report fails in the same way.

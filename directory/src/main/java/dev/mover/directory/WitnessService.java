@@ -1,7 +1,6 @@
 package dev.mover.directory;
 
 import com.google.common.base.Stopwatch;
-import dev.mover.protocol.GroupPosition;
 import dev.mover.protocol.WitnessRequest;
 import dev.mover.protocol.WitnessResponse;
 import dev.mover.protocol.directory.DirectoryStateMachine;
@@ -48,10 +47,8 @@ final class WitnessService implements GroupWitness, Closeable {
         heartbeats.recordDirectoryUser(request.getNodeId());
       }
     }
-    WitnessResponse.Builder response = WitnessResponse.newBuilder();
-    store.listPositions().stream()
-        .filter(position -> concernsGroup(position, groupId))
-        .forEach(response::addGroupPositions);
+    WitnessResponse.Builder response =
+        WitnessResponse.newBuilder().addAllGroupPositions(store.findPositions(groupId));
     LogStatus status = log.getStatus();
     // A directory that has never served leaves no trace, so it can be erased and formed again.
     if (status.ready() && directory.read(DirectoryStateMachine::hasNamespaces)) {
@@ -79,10 +76,5 @@ final class WitnessService implements GroupWitness, Closeable {
     if (!sinceFirstCall.isRunning()) {
       sinceFirstCall.start();
     }
-  }
-
-  private static boolean concernsGroup(GroupPosition position, String groupId) {
-    return position.getGroupId().equals(groupId)
-        || position.getFormerGroupIdsList().contains(groupId);
   }
 }

@@ -1,5 +1,6 @@
 package dev.mover.directory;
 
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
@@ -18,8 +19,11 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +41,7 @@ final class WitnessStore implements Closeable {
 
   private final Path file;
   private final Map<String, GroupPosition> positionsByGroupId = new ConcurrentSkipListMap<>();
+  private final Set<String> rebuiltGroupIds = ConcurrentHashMap.newKeySet();
   private final PeriodicTask saveTask;
   private volatile WitnessedPositions savedContent;
 
@@ -50,6 +55,9 @@ final class WitnessStore implements Closeable {
   void recordPositions(Collection<GroupPosition> positions) {
     for (GroupPosition position : positions) {
       if (!position.getGroupId().isEmpty()) {
+        if (position.getFormerGroupIdsCount() > 0) {
+          rebuiltGroupIds.add(position.getGroupId());
+        }
         positionsByGroupId.merge(position.getGroupId(), position, BinaryOperator.maxBy(LOG_ORDER));
       }
     }
@@ -57,6 +65,17 @@ final class WitnessStore implements Closeable {
 
   List<GroupPosition> listPositions() {
     return List.copyOf(positionsByGroupId.values());
+  }
+
+  /** Returns the positions of {@code groupId} and of the groups that have replaced it. */
+  List<GroupPosition> findPositions(String groupId) {
+    return Sets.union(Set.of(groupId), rebuiltGroupIds).stream()
+        .flatMap(id -> Stream.ofNullable(positionsByGroupId.get(id)))
+        .filter(
+            position ->
+                position.getGroupId().equals(groupId)
+                    || position.getFormerGroupIdsList().contains(groupId))
+        .toList();
   }
 
   @Override

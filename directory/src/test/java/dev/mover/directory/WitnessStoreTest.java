@@ -25,6 +25,23 @@ class WitnessStoreTest {
   }
 
   @Test
+  void findsAGroupAndItsReplacementsAcrossARestart() {
+    GroupPosition original = createPosition(3, 5);
+    GroupPosition replacement =
+        original.toBuilder().setGroupId("rebuilt").addFormerGroupIds("group").build();
+    GroupPosition unrelated =
+        original.toBuilder().setGroupId("other").addFormerGroupIds("former").build();
+    try (WitnessStore store = new WitnessStore(directory)) {
+      store.recordPositions(List.of(original, replacement, unrelated));
+    }
+    try (WitnessStore store = new WitnessStore(directory)) {
+      assertThat(store.findPositions("group")).containsExactlyInAnyOrder(original, replacement);
+      assertThat(store.findPositions("rebuilt")).containsExactly(replacement);
+      assertThat(store.findPositions("")).isEmpty();
+    }
+  }
+
+  @Test
   void damagedFileReportsNoPosition() throws IOException {
     try (WitnessStore store = new WitnessStore(directory)) {
       store.recordPositions(List.of(createPosition(3, 5)));

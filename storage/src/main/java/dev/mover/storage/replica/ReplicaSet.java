@@ -196,7 +196,7 @@ public final class ReplicaSet {
     return replica;
   }
 
-  List<Replica> getOpenReplicas() {
+  public List<Replica> getOpenReplicas() {
     return List.copyOf(context.openReplicas());
   }
 }

@@ -50,7 +50,7 @@ public final class Scrubber {
 
   /** Verifies the volumes that were just filled, so that a later move need not reread them. */
   public void checkFilledVolumes() {
-    for (Replica replica : replicas.getReplicas()) {
+    for (Replica replica : replicas.getOpenReplicas()) {
       CopyRecord record = replica.getRecord();
       if (Copies.isCurrent(record)
           && record.getPinEpoch() == 0

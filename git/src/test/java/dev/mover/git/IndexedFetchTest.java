@@ -156,8 +156,11 @@ final class IndexedFetchTest extends RepositoryFixture {
   private void storeIndex() throws IOException {
     repository.store.flush();
     repository.store.runMaintenance(/* pinned= */ false);
-    Conditions.waitUntil(repository.store::needsMaintenance, Duration.ofMinutes(2));
-    repository.store.runMaintenance(/* pinned= */ false);
+    while (!Files.exists(repository.directory.resolve(INDEX_FILE))) {
+      Conditions.waitUntil(repository.store::needsMaintenance, Duration.ofMinutes(2));
+      assertThat(repository.store.needsMaintenance()).isTrue();
+      repository.store.runMaintenance(/* pinned= */ false);
+    }
     assertThat(repository.directory.resolve(INDEX_FILE)).isNotEmptyFile();
   }
 

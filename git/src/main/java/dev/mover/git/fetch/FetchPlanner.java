@@ -33,10 +33,13 @@ record FetchPlanner(
   /** A shallow fetch has no parent edges, so the content of this many haves is excluded instead. */
   private static final int MAX_SHALLOW_BASE_COUNT = 16;
 
-  /** Walking one commit costs about as much as scanning the index for this many objects. */
-  private static final int INDEXED_OBJECTS_PER_COMMIT = 4096;
+  /**
+   * Walking one commit, and encoding the deltas whose bases a walk does not find at the client,
+   * costs about as much as scanning the index for this many objects.
+   */
+  private static final int INDEXED_OBJECTS_PER_COMMIT = 16_384;
 
-  private static final int MIN_INDEXED_COMMIT_COUNT = 64;
+  private static final int MIN_INDEXED_COMMIT_COUNT = 16;
 
   /** The index does not help a client that has more commits outside it. */
   private static final int MAX_UNINDEXED_CLIENT_COMMIT_COUNT = 2000;

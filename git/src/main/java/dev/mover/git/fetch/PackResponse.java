@@ -23,7 +23,9 @@ final class PackResponse implements AutoCloseable {
   private static final int MIN_RESERVING_BYTES = 256 << 10;
 
   /** Above this usage of the pool, what remains is left for the buffers of more clients. */
-  private static final int OFFSETS_POOL_PERCENT = 20;
+  private static final int OPTIONAL_POOL_PERCENT = 20;
+
+  private static final int MIN_PARALLEL_HASHING_BYTES = 32 << 20;
 
   /**
    * What remains of a selection.
@@ -67,11 +69,14 @@ final class PackResponse implements AutoCloseable {
     reader.beginResponse();
     long offsetBytes = (long) content.plan().getObjectCount() * PackWriter.OFFSET_BYTES_PER_OBJECT;
     boolean usesOffsetDeltas =
-        allowsOffsetDeltas
-            && (reservation == null
-                || (account.hasSpareMemory(offsetBytes, OFFSETS_POOL_PERCENT)
-                    && reservation.tryResize(requiredBytes + offsetBytes)));
-    return new PackWriter(reader, content.plan(), usesOffsetDeltas, content.receiverHas());
+        allowsOffsetDeltas && (reservation == null || tryReserveOptional(offsetBytes));
+    PackWriter writer =
+        new PackWriter(reader, content.plan(), usesOffsetDeltas, content.receiverHas());
+    if (content.plan().getStoredBytes() >= MIN_PARALLEL_HASHING_BYTES
+        && tryReserveOptional(PackWriter.PARALLEL_HASHING_BYTES)) {
+      writer.enableParallelHashing();
+    }
+    return writer;
   }
 
   @Override
@@ -80,6 +85,15 @@ final class PackResponse implements AutoCloseable {
       reservation.close();
       reservation = null;
     }
+  }
+
+  private boolean tryReserveOptional(long sizeBytes) {
+    boolean isReserved =
+        reservation != null
+            && account.hasSpareMemory(sizeBytes, OPTIONAL_POOL_PERCENT)
+            && reservation.tryResize(requiredBytes + sizeBytes);
+    requiredBytes += isReserved ? sizeBytes : 0;
+    return isReserved;
   }
 
   private boolean tryReserve(Content content) {

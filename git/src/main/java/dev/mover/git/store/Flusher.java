@@ -92,7 +92,7 @@ final class Flusher {
     }
   }
 
-  void runMaintenance(boolean pinned) throws IOException {
+  void runMaintenance(boolean pinned, ReachabilityStore reachability) throws IOException {
     mergeLock.lock();
     try {
       List<StoredPack> inputs = MergePolicy.selectForMaintenance(flushed.packs(), pinned);
@@ -100,8 +100,11 @@ final class Flusher {
         long objectCount = inputs.stream().mapToLong(pack -> pack.record().getObjectCount()).sum();
         long sizeBytes =
             Math.min(objectCount * PackMerger.BYTES_PER_OBJECT, account.getMaxReservationBytes());
-        try (MemoryReservation _ = account.reserve(sizeBytes, Deadline.NONE)) {
-          mergePacks(inputs);
+        try (AppliedState.View before = applied.openView()) {
+          try (MemoryReservation _ = account.reserve(sizeBytes, Deadline.NONE)) {
+            mergePacks(inputs);
+          }
+          reachability.followMerge(before.reader());
         }
         inputs = MergePolicy.selectForMaintenance(flushed.packs(), pinned);
       }

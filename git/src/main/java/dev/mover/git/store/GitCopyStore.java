@@ -271,7 +271,8 @@ final class GitCopyStore implements CopyStore {
   @Override
   public void runMaintenance(boolean pinned) throws IOException {
     checkIntact();
-    reachability.runMaintenance(pinned, () -> flusher.runMaintenance(pinned));
+    flusher.runMaintenance(pinned, reachability);
+    reachability.runMaintenance(pinned);
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.mover.git.store;
 
+import dev.mover.git.pack.Pack;
+import com.google.common.collect.Lists;
+import java.util.List;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
 import dev.mover.git.fetch.ReachabilitySource;
@@ -49,12 +52,13 @@ final class ReachabilityStore implements ReachabilitySource {
 
   private final AppliedState applied;
   private final ReachabilityFile file;
-  private final AtomicBoolean isBuilding = new AtomicBoolean();
+  private final AtomicBoolean isBuildScheduled = new AtomicBoolean();
   private final CachedIndex cached = new CachedIndex();
 
   /** The next maintenance writes this index. Until then the cache cannot evict it. */
   private final AtomicReference<@Nullable ReachabilityIndex> unwritten = new AtomicReference<>();
 
+  private volatile boolean isWalking;
   private volatile boolean isClosed;
 
   ReachabilityStore(AppliedState applied, ReachabilityFile file) {
@@ -85,6 +89,10 @@ final class ReachabilityStore implements ReachabilitySource {
       return previous;
     }
     ReachabilityIndex index = ReachabilityIndexer.indexHistory(head, previous, reader, listener);
+    ReachabilityLookup lookup = new ReachabilityLookup(index, reader);
+    if (previous != null && hasMergedPack(lookup)) {
+      return lookup; // It would replace the result of followMerge.
+    }
     cached.setIndex(index);
     if (reader.countStoredObjects() >= MIN_STORED_OBJECT_COUNT
         && (previous == null
@@ -92,12 +100,15 @@ final class ReachabilityStore implements ReachabilitySource {
             || isStale(previous.getIndex().countObjects(), index.countObjects()))) {
       unwritten.set(index);
     }
-    return new ReachabilityLookup(index, reader);
+    return lookup;
   }
 
-  /** Returns whether {@link #runMaintenance} has an index to write. */
+  /**
+   * Returns whether {@link #runMaintenance} has an index to write, or soon will. Maintenance keeps
+   * the store open, so a long walk is not ended for idleness.
+   */
   boolean needsMaintenance() {
-    return unwritten.get() != null;
+    return isWalking || unwritten.get() != null;
   }
 
   /** Returns the heap that the process's cache does not account for. */
@@ -107,30 +118,21 @@ final class ReachabilityStore implements ReachabilitySource {
   }
 
   /**
-   * Runs {@code merges} and carries the index over to their packs. Then writes it, or starts its
-   * update if the file is stale.
+   * Writes the index, or starts its update if the file is stale.
    *
    * @param pinned a move is copying the replica, and has the processors
    */
-  void runMaintenance(boolean pinned, Merges merges) throws IOException {
-    if (countObjects(applied.getState()) < MIN_STORED_OBJECT_COUNT) {
-      unwritten.set(null);
-      merges.runMerges();
-      return;
-    }
-    try (AppliedState.View before = applied.openView()) {
-      merges.runMerges();
-      if (!applied.getState().packs().containsAll(before.state().packs())) {
-        followMerges(before.reader());
-      }
-    }
+  void runMaintenance(boolean pinned) {
     long objectCount = countObjects(applied.getState());
     ReachabilityIndex index = unwritten.getAndSet(null);
+    if (objectCount < MIN_STORED_OBJECT_COUNT) {
+      return;
+    }
     if (index != null) {
       file.writeIndex(index, objectCount);
     } else if (!pinned
         && isStale(file.readObjectCount(), objectCount)
-        && isBuilding.compareAndSet(false, true)) {
+        && isBuildScheduled.compareAndSet(false, true)) {
       BUILDS.execute(this::buildIndex);
     }
   }
@@ -140,12 +142,8 @@ final class ReachabilityStore implements ReachabilitySource {
     isClosed = true;
   }
 
-  @FunctionalInterface
-  interface Merges {
-    void runMerges() throws IOException;
-  }
-
-  private void followMerges(ObjectReader oldReader) throws IOException {
+  /** Carries the index over to a merged pack, whose inputs {@code oldReader} retains. */
+  void followMerge(ObjectReader oldReader) throws IOException {
     try (AppliedState.View after = applied.openView()) {
       ObjectReader reader = after.reader();
       ReachabilityLookup previous =
@@ -166,6 +164,7 @@ final class ReachabilityStore implements ReachabilitySource {
   }
 
   private void buildIndex() {
+    isWalking = true;
     try (AppliedState.View view = applied.openView()) {
       ObjectReader reader = view.reader();
       reader.enableEntryVerification();
@@ -190,8 +189,14 @@ final class ReachabilityStore implements ReachabilitySource {
       // A clone walks the history instead, and reports any damage.
       LOG.debug("Cannot build the reachability index {}", file, e);
     } finally {
-      isBuilding.set(false);
+      isWalking = false;
+      isBuildScheduled.set(false);
     }
+  }
+
+  private boolean hasMergedPack(ReachabilityLookup lookup) {
+    List<Pack> currentPacks = Lists.transform(applied.getState().packs(), StoredPack::pack);
+    return lookup.getPacks().stream().anyMatch(values -> !currentPacks.contains(values.pack()));
   }
 
   private static boolean isStale(long indexedObjectCount, long objectCount) {

@@ -14,8 +14,6 @@ import dev.mover.git.pack.object.GitObject;
 import dev.mover.storage.spi.CorruptCopyException;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.security.DigestOutputStream;
-import java.security.MessageDigest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -23,7 +21,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.zip.DeflaterOutputStream;
-import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +32,10 @@ public final class PackWriter {
   /** The heap that offset deltas need for each object of the pack. */
   public static final int OFFSET_BYTES_PER_OBJECT = Long.BYTES;
 
+  /** The heap that {@link #enableParallelHashing} needs. */
+  public static final int PARALLEL_HASHING_BYTES = 2 * TrailerOutput.PARALLEL_BLOCK_BYTES;
+
   private static final int NO_ENTRY = -1;
-  private static final int BLOCK_BYTES = 16 << 10;
   private static final int MAX_CACHED_OBJECT_BYTES = 1 << 20;
 
   /** One response adds at most this much to the cache. */
@@ -86,6 +85,7 @@ public final class PackWriter {
 
   private @Nullable Indexer indexer;
   private long cachedBytes;
+  private boolean hashesInParallel;
 
   /** The output ends with part of an entry, so nothing can continue it. */
   private boolean insideEntry;
@@ -106,24 +106,21 @@ public final class PackWriter {
     offsets = offsetDeltas ? new long[plan.getObjectCount()] : null;
   }
 
+  public void enableParallelHashing() {
+    hashesInParallel = true;
+  }
+
   void setIndexer(Indexer indexer) {
     this.indexer = indexer;
   }
 
   /** Writes the pack and returns its SHA-1 trailer. */
   public byte[] writePack(OutputStream output, EntryFallback fallback) throws IOException {
-    MessageDigest checksum = Constants.newMessageDigest();
-    // The checksum and the framing are much faster for a block than for each header and entry.
-    BlockOutput content =
-        new BlockOutput(
-            new DigestOutputStream(output, checksum),
-            (int) Math.min(plan.getStoredBytes() + PackData.HEADER_BYTES, BLOCK_BYTES));
+    TrailerOutput content =
+        new TrailerOutput(output, plan.getStoredBytes() + PackData.HEADER_BYTES, hashesInParallel);
     content.write(PackEncoder.encodePackHeader(plan.getObjectCount()));
     writeEntries(content, fallback);
-    content.drainBuffer();
-    byte[] trailer = checksum.digest();
-    output.write(trailer);
-    return trailer;
+    return content.writeTrailer();
   }
 
   /** Writes only the entries. Delta offsets are relative, so they are valid anywhere in a pack. */

@@ -97,6 +97,10 @@ final class ResponseBuffer implements Closeable {
 
   /** Reserves the partial block and {@code overheadBytes} too, which a request covers so far. */
   boolean tryReserveRemainder(int overheadBytes) {
+    // A response on the disk must hold little memory, because memory pressure does not evict it.
+    if (spool != null && spool.tryAppend(partialBlock, 0, partialBytes)) {
+      partialBytes = 0;
+    }
     partialBlock = Arrays.copyOf(partialBlock, partialBytes);
     return space.tryReserveMemory((long) blocks.size() * blockBytes + partialBytes + overheadBytes);
   }

@@ -1,12 +1,11 @@
 package dev.mover.git.store;
 
-import dev.mover.git.pack.Pack;
-import com.google.common.collect.Lists;
-import java.util.List;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
+import com.google.common.collect.Lists;
 import dev.mover.git.fetch.ReachabilitySource;
 import dev.mover.git.pack.ObjectReader;
+import dev.mover.git.pack.Pack;
 import dev.mover.git.pack.ReachabilityIndex;
 import dev.mover.git.pack.ReachabilityIndexer;
 import dev.mover.git.pack.ReachabilityLookup;
@@ -21,6 +20,7 @@ import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.ProgressListener;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;

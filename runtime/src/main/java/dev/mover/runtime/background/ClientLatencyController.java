@@ -4,6 +4,7 @@ import com.google.common.collect.EvictingQueue;
 import com.google.common.math.Quantiles;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 
@@ -41,6 +42,7 @@ public final class ClientLatencyController {
   private static final int INTERVALS_PER_SECOND = 10;
   private static final int BASELINE_SECOND_COUNT = 15;
   private static final int CLIENT_TIMEOUT_INTERVAL_COUNT = 2 * INTERVALS_PER_SECOND;
+  private static final int RECENT_INTERVAL_COUNT = 3 * INTERVALS_PER_SECOND;
   private static final double RESERVED_FRACTION = 0.125;
   private static final double RATE_AVERAGE_SECONDS = 0.3;
   private static final double PEAK_DECAY_SECONDS = 10;
@@ -64,6 +66,8 @@ public final class ClientLatencyController {
 
   /** The worst interval of each recent second without background work. */
   private final Queue<Double> idleLatenciesSeconds = EvictingQueue.create(BASELINE_SECOND_COUNT);
+
+  private final Queue<Double> recentLatenciesSeconds = EvictingQueue.create(RECENT_INTERVAL_COUNT);
 
   private long intervalStartNanos;
   private double reportedRate;
@@ -123,12 +127,12 @@ public final class ClientLatencyController {
   private void finishInterval() {
     meanRate = Averages.update(meanRate, reportedRate, INTERVAL_SECONDS / RATE_AVERAGE_SECONDS);
     peakRate = Math.max(meanRate, peakRate * Math.exp(-INTERVAL_SECONDS / PEAK_DECAY_SECONDS));
-    toleratedSeconds *= Math.exp(-INTERVAL_SECONDS / TOLERANCE_DECAY_SECONDS);
     double latencySeconds =
         latenciesSeconds.isEmpty()
             ? 0
             : Quantiles.percentiles().index(PERCENTILE).compute(latenciesSeconds);
     updateBaseline(latencySeconds);
+    reduceTolerance(latencySeconds);
     if (!hasClients()) {
       limit = Math.max(INITIAL_RATE, meanRate);
     } else if (latencySeconds > getTargetSeconds()) {
@@ -155,6 +159,15 @@ public final class ClientLatencyController {
       idleIntervalCount = 0;
       idleMaxSeconds = 0;
     }
+  }
+
+  /** Another cause explains at most the latency that has recently occurred. */
+  private void reduceTolerance(double latencySeconds) {
+    recentLatenciesSeconds.add(latencySeconds);
+    toleratedSeconds =
+        Math.min(
+            toleratedSeconds * Math.exp(-INTERVAL_SECONDS / TOLERANCE_DECAY_SECONDS),
+            Collections.max(recentLatenciesSeconds));
   }
 
   private void handleMissedTarget(double latencySeconds) {

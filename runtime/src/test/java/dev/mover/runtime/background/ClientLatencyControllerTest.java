@@ -90,6 +90,21 @@ final class ClientLatencyControllerTest {
     assertThat(runFor(120).meanRate()).isGreaterThan(0.8 * demand);
   }
 
+  @Test
+  void toleranceEndsWithTheDelayThatCausedIt() {
+    runFor(10);
+    double targetSeconds = controller.getTargetSeconds();
+    demand = 100 * MIB;
+    constantDelayMillis = 80;
+    runFor(5);
+    assertThat(controller.getTargetSeconds()).isGreaterThan(0.08);
+
+    constantDelayMillis = 0;
+    runFor(4);
+
+    assertThat(controller.getTargetSeconds()).isLessThan(1.25 * targetSeconds);
+  }
+
   /** A leader that is elected during a drain has no baseline. */
   @Test
   void distantMembersDoNotSlowTheWorkWithoutABaseline() {

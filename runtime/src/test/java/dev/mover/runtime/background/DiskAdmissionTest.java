@@ -124,8 +124,21 @@ class DiskAdmissionTest {
 
       Result result = disk.runFor(120);
 
-      assertThat(result.utilization()).as("%s", workload).isGreaterThan(0.8);
-      assertThat(result.clientP99Millis()).as("%s", workload).isLessThan(getMaxP99Millis(model));
+      assertThat(result.utilization())
+          .as("%s", workload)
+          .isGreaterThan(model == Model.SERIAL ? 0.86 : 0.93);
+      // A serial device needs 8 ms for one transfer.
+      assertThat(result.clientP90Millis())
+          .as("%s", workload)
+          .isLessThan(model == Model.SERIAL ? 8 : 0.5);
+      assertThat(result.clientP99Millis())
+          .as("%s", workload)
+          .isLessThan(
+              switch (model) {
+                case SERIAL -> 10;
+                case PERIODIC_BUCKET -> 20;
+                case STALLING_BUCKET -> 40;
+              });
     }
   }
 
@@ -137,7 +150,7 @@ class DiskAdmissionTest {
     disk.runFor(1);
 
     Result result = disk.runFor(3);
-    assertThat(result.utilization()).isGreaterThan(0.8);
+    assertThat(result.utilization()).isGreaterThan(0.95);
   }
 
   @ParameterizedTest
@@ -150,7 +163,7 @@ class DiskAdmissionTest {
       node.workload = workload;
       disk.runFor(1);
       Result result = disk.runFor(4);
-      assertThat(result.utilization()).as("%s", workload).isGreaterThan(0.75);
+      assertThat(result.utilization()).as("%s", workload).isGreaterThan(0.84);
       disk.runFor(15);
     }
   }
@@ -167,7 +180,7 @@ class DiskAdmissionTest {
     assertThat(result.clientP99Millis()).isLessThan(getMaxP99Millis(model));
     disk.clientRequestsPerSecond = 200;
     result = disk.runFor(2);
-    assertThat(result.utilization()).isGreaterThan(0.75);
+    assertThat(result.utilization()).isGreaterThan(0.8);
   }
 
   @Test
@@ -217,7 +230,7 @@ class DiskAdmissionTest {
     new Node(disk).workload = Workload.SYNCED_UNLINKS;
     disk.runFor(5);
 
-    assertThat(disk.runFor(60).utilization()).isGreaterThan(0.7);
+    assertThat(disk.runFor(60).utilization()).isGreaterThan(0.8);
   }
 
   @ParameterizedTest
@@ -229,7 +242,7 @@ class DiskAdmissionTest {
     node.extraDelayNanos = 80_000_000;
     disk.runFor(8);
 
-    assertThat(disk.runFor(21).utilization()).isGreaterThan(0.6);
+    assertThat(disk.runFor(21).utilization()).isGreaterThan(0.9);
   }
 
   /** The syncs of a log on a shared host vary in this way. */
@@ -271,7 +284,7 @@ class DiskAdmissionTest {
 
     Result result = disk.runFor(120);
 
-    assertThat(result.utilization()).isGreaterThan(0.8);
+    assertThat(result.utilization()).isGreaterThan(0.95);
     assertThat(result.clientP99Millis()).isLessThan(getMaxP99Millis(Model.PERIODIC_BUCKET));
   }
 
@@ -296,6 +309,10 @@ class DiskAdmissionTest {
 
   /** At a saturated bucket, the p99 would be about 95 ms. */
   private static double getMaxP99Millis(Model model) {
-    return model == Model.STALLING_BUCKET ? 50 : 35;
+    return switch (model) {
+      case SERIAL -> 17;
+      case PERIODIC_BUCKET -> 24;
+      case STALLING_BUCKET -> 48;
+    };
   }
 }

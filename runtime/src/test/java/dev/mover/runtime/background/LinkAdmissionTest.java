@@ -74,9 +74,12 @@ class LinkAdmissionTest {
       Result early = link.runFor(3);
       Result result = link.runFor(30);
 
-      assertThat(early.utilization()).as("at %s B/s", capacity).isGreaterThan(0.85);
-      assertThat(result.utilization()).as("at %s B/s", capacity).isBetween(0.88, 0.97);
-      assertThat(result.clientP99Millis()).as("at %s B/s", capacity).isLessThan(8);
+      assertThat(early.utilization()).as("at %s B/s", capacity).isGreaterThan(0.9);
+      assertThat(result.utilization()).as("at %s B/s", capacity).isBetween(0.92, 0.95);
+      // The slowest link needs 1.4 ms for one quantum.
+      assertThat(result.clientP90Millis()).as("at %s B/s", capacity).isLessThanOrEqualTo(2.5);
+      assertThat(result.clientP99Millis()).as("at %s B/s", capacity).isLessThanOrEqualTo(4);
+      assertThat(result.clientMaxMillis()).as("at %s B/s", capacity).isLessThan(7);
     }
   }
 
@@ -89,8 +92,8 @@ class LinkAdmissionTest {
 
     Result result = link.runFor(30);
 
-    assertThat(result.utilization()).isGreaterThan(0.88);
-    assertThat(result.clientP99Millis()).isLessThan(20);
+    assertThat(result.utilization()).isGreaterThan(0.93);
+    assertThat(result.clientP99Millis()).isLessThan(12);
   }
 
   /** Such a delay once held a relay on a free link at the minimum rate. */
@@ -138,7 +141,7 @@ class LinkAdmissionTest {
     node.extraDelayNanos = 40_000_000;
     link.runFor(5);
 
-    assertThat(link.runFor(21).utilization()).isGreaterThan(0.6);
+    assertThat(link.runFor(21).utilization()).isGreaterThan(0.88);
   }
 
   @ParameterizedTest
@@ -151,10 +154,11 @@ class LinkAdmissionTest {
     link.clientRequestsPerSecond = 70e6 / link.clientRequestBytes;
     assertThat(link.runFor(1).clientP99Millis()).isLessThan(70);
     Result result = link.runFor(20);
-    assertThat(result.clientP99Millis()).isLessThan(8);
+    assertThat(result.clientP90Millis()).isLessThanOrEqualTo(1);
+    assertThat(result.clientP99Millis()).isLessThan(6);
     link.clientRequestsPerSecond = 0;
     link.runFor(0.5);
-    assertThat(link.runFor(2).utilization()).isGreaterThan(0.8);
+    assertThat(link.runFor(2).utilization()).isGreaterThan(0.93);
   }
 
   @Test

@@ -22,7 +22,8 @@ final class SimulatedResource {
   }
 
   /** {@code utilization} is that of the busier dimension, and includes the clients. */
-  record Result(double utilization, double clientP99Millis) {}
+  record Result(
+      double utilization, double clientP90Millis, double clientP99Millis, double clientMaxMillis) {}
 
   private record Request(long byteCount, long startNanos, LongConsumer latencyListener) {}
 
@@ -80,7 +81,9 @@ final class SimulatedResource {
                 (completedBytes - previousBytes) / bytesPerSecond,
                 (completedCount - previousCount) / operationsPerSecond)
             / seconds,
-        latenciesNanos.get(latenciesNanos.size() * 99 / 100) / 1e6);
+        latenciesNanos.get(latenciesNanos.size() * 90 / 100) / 1e6,
+        latenciesNanos.get(latenciesNanos.size() * 99 / 100) / 1e6,
+        latenciesNanos.getLast() / 1e6);
   }
 
   private void refillTokens() {

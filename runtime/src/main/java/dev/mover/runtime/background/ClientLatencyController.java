@@ -46,7 +46,7 @@ public final class ClientLatencyController {
   private static final double RESERVED_FRACTION = 0.125;
   private static final double RATE_AVERAGE_SECONDS = 0.3;
   private static final double PEAK_DECAY_SECONDS = 10;
-  private static final double TOLERANCE_DECAY_SECONDS = 60;
+  private static final double TOLERANCE_DECAY_SECONDS = 120;
 
   // The bounds of the factor by which a missed target reduces the rate.
   private static final double MIN_REDUCTION_FACTOR = 0.5;
@@ -61,6 +61,7 @@ public final class ClientLatencyController {
   private static final double MAX_UNUSED_FACTOR = 2;
 
   private static final int MIN_TOLERATED_MISS_COUNT = 3;
+  private static final double MAX_TOLERANCE_STEP = 2;
 
   private final List<Double> latenciesSeconds = new ArrayList<>();
 
@@ -81,7 +82,7 @@ public final class ClientLatencyController {
   private int idleIntervalCount;
   private int intervalCountSinceCommit = CLIENT_TIMEOUT_INTERVAL_COUNT;
   private int missCountAtMinimum;
-  private double missedSeconds;
+  private double missedSecondsSum;
 
   private boolean hasRecentMiss;
 
@@ -178,9 +179,9 @@ public final class ClientLatencyController {
       return;
     }
     if (limit <= 2 * getMinLimit()) {
-      missedSeconds = Math.max(missedSeconds, latencySeconds);
+      missedSecondsSum += latencySeconds;
       if (++missCountAtMinimum >= MIN_TOLERATED_MISS_COUNT) {
-        tolerateLatency(missedSeconds);
+        tolerateLatency(missedSecondsSum / missCountAtMinimum);
         return;
       }
     }
@@ -193,12 +194,15 @@ public final class ClientLatencyController {
     growth = 0;
   }
 
+  /** One stall must not let this namespace take the processors that others on its hosts yield. */
   private void tolerateLatency(double latencySeconds) {
-    toleratedSeconds = latencySeconds;
-    limit = Math.max(limit, peakRate / 2);
+    toleratedSeconds = Math.min(latencySeconds, MAX_TOLERANCE_STEP * getTargetSeconds());
+    if (latencySeconds <= getTargetSeconds()) {
+      limit = Math.max(limit, peakRate / 2);
+    }
     growth = MAX_GROWTH;
     missCountAtMinimum = 0;
-    missedSeconds = 0;
+    missedSecondsSum = 0;
   }
 
   private double getMinLimit() {
@@ -212,7 +216,7 @@ public final class ClientLatencyController {
     limit = Math.min(limit * (1 + growth), maxLimit);
     if (limit > 4 * getMinLimit()) {
       missCountAtMinimum = 0;
-      missedSeconds = 0;
+      missedSecondsSum = 0;
     }
   }
 }

@@ -105,6 +105,18 @@ final class ClientLatencyControllerTest {
     assertThat(controller.getTargetSeconds()).isLessThan(1.25 * targetSeconds);
   }
 
+  @Test
+  void oneLongStallRaisesTheTargetLittle() {
+    runFor(10);
+    double targetSeconds = controller.getTargetSeconds();
+    demand = 100 * MIB;
+    constantDelayMillis = 500;
+
+    runFor(1);
+
+    assertThat(controller.getTargetSeconds()).isLessThan(3 * targetSeconds);
+  }
+
   /** A leader that is elected during a drain has no baseline. */
   @Test
   void distantMembersDoNotSlowTheWorkWithoutABaseline() {

@@ -13,7 +13,7 @@ Each drain moved 4,171 resources with 66 MiB from disks of 3,000 operations a se
 | `7b18fc8f` | 17.6 | 1.18 | 21 → 345 | 344 | 7.7 | 1% |
 
 In the runs with little stolen time, the drain takes about 0.65 of the earlier time. **Clients pay for it:** their p99 is worse in every pair, and the median p99 of volume writes rose from 127 to 421 ms.
-The changes were not separated. The suspects are the window's floor of 96 moves and its tolerance of 250 ms ([coordination](drain-coordination.md)), and the `syncfs` bursts that the [scheduler](disk-scheduler.md) does not bound.
+[Later work](client-latency.md) found the causes. Here, the changes were not separated. The suspects are the window's floor of 96 moves and its tolerance of 250 ms ([coordination](drain-coordination.md)), and the `syncfs` bursts that the [scheduler](disk-scheduler.md) does not bound.
 
 ## Leads from reading, none tried
 
@@ -27,6 +27,7 @@ The changes were not separated. The suspects are the window's floor of 96 moves 
 ## Properties that the tests no longer check as strictly
 
 A review of the replaced tests found these. Each belongs to a controller that was replaced, but the first three bound what clients suffer.
+Those three have since been [tightened](client-latency.md#what-stands-in-the-way), and `DrainRemovedMemberTest` covers the last.
 
 - `DiskAdmissionTest` accepts 80% utilization and a p99 delay of 35–50 ms, where `RateControllerTest` required 95% and a maximum of 2 ms on a simpler device model.
 - `LinkAdmissionTest` accepts a p99 delay of 8 ms instead of a maximum of 4 ms, and does not bound the share of time with a queue.

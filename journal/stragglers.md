@@ -23,6 +23,8 @@ A bypassed member must ask relays that follow it in a piece's order, which could
 
 A request is cancelled and repeated with another sender after 100 ms plus four times that sender's response time.
 
+At full size the source's leader was short of processor time while its followers were not, so its cost counts four times. In a model it still sends a third once the others have queues.
+
 **Failed: counting every response as a sample.** A killed sender refuses connections within a millisecond, and so looked like the fastest. Every other request was abandoned after its bytes were in the socket,
 and the source sent 181–216 MB of a copy of 101 MB (measured). With samples only from full pieces it sent 101–104 MB.
 

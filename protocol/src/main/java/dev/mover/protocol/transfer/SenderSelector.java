@@ -24,6 +24,9 @@ public final class SenderSelector {
   /** Below this, response times say nothing about a sender's load. */
   private static final double MIN_RESPONSE_NANOS = 2e6;
 
+  /** A leader also serves clients and every move's commands, so it sends what the others cannot. */
+  private static final int LEADER_COST_FACTOR = 4;
+
   /** It decays to a busy sender's cost in about 7 s, which is the time of a restart. */
   private static final long FAILURE_PENALTY_NANOS = 10_000_000_000L;
 
@@ -42,6 +45,7 @@ public final class SenderSelector {
     final Queue<Long> outstandingStartNanos = new PriorityQueue<>();
     double responseNanos;
     long updateNanos;
+    boolean isLeader;
 
     /** Rises with a slow full piece at once, and falls with each faster one. 0 before the first. */
     double peakNanos;
@@ -91,6 +95,10 @@ public final class SenderSelector {
     load.updateNanos = nowNanos;
   }
 
+  public synchronized void recordRole(String sender, boolean isLeader) {
+    getLoad(sender).isLeader = isLeader;
+  }
+
   /** Makes {@code sender} the last choice for some time. */
   public synchronized void recordFailure(String sender, long nowNanos) {
     Load load = getLoad(sender);
@@ -137,6 +145,7 @@ public final class SenderSelector {
   private double computeCost(String sender, long nowNanos) {
     Load load = getLoad(sender);
     return (load.outstandingStartNanos.size() + 1)
+        * (load.isLeader ? LEADER_COST_FACTOR : 1)
         * Math.max(load.getResponseNanos(nowNanos), MIN_RESPONSE_NANOS);
   }
 

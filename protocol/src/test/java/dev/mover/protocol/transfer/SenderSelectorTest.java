@@ -16,17 +16,32 @@ class SenderSelectorTest {
   private record Request(String sender, long startNanos, long endNanos) {}
 
   private final SenderSelector selector = new SenderSelector();
+  private long nowNanos;
 
   /** Each sender answers one request at a time; the slow one takes four times as long. */
   @Test
   void sharesFollowTheSendersSpeeds() {
+    Map<String, Integer> counts = countRequests(/* slowMillis= */ 80, /* windowSize= */ 16);
+    assertThat(counts.get("slow")).isBetween(900, 1100);
+    assertThat(counts.get("a")).isBetween(3900, 4100);
+  }
+
+  @Test
+  void leaderSendsItsFullShareOnlyIfTheOthersHaveQueues() {
+    selector.recordRole("a", /* isLeader= */ true);
+    assertThat(countRequests(/* slowMillis= */ 20, /* windowSize= */ 2).getOrDefault("a", 0))
+        .isLessThan(900);
+    assertThat(countRequests(/* slowMillis= */ 20, /* windowSize= */ 16).get("a"))
+        .isBetween(2900, 3100);
+  }
+
+  private Map<String, Integer> countRequests(long slowMillis, int windowSize) {
     PriorityQueue<Request> requests =
         new PriorityQueue<>(Comparator.comparingLong(Request::endNanos));
     Map<String, Long> idleNanos = new HashMap<>();
     Map<String, Integer> counts = new HashMap<>();
-    long nowNanos = 0;
     for (int index = 0; index < 9000; index++) {
-      if (requests.size() == 16) {
+      if (requests.size() == windowSize) {
         Request finished = requests.remove();
         nowNanos = finished.endNanos();
         selector.endRequest(finished.sender(), finished.startNanos(), nowNanos);
@@ -34,13 +49,14 @@ class SenderSelectorTest {
       String sender = selector.beginRequest(SENDERS, index, nowNanos);
       long endNanos =
           Math.max(nowNanos, idleNanos.getOrDefault(sender, 0L))
-              + (sender.equals("slow") ? 80 : 20) * MILLISECOND;
+              + (sender.equals("slow") ? slowMillis : 20) * MILLISECOND;
       idleNanos.put(sender, endNanos);
       counts.merge(sender, 1, Integer::sum);
       requests.add(new Request(sender, nowNanos, endNanos));
     }
-    assertThat(counts.get("slow")).isBetween(900, 1100);
-    assertThat(counts.get("a")).isBetween(3900, 4100);
+    requests.forEach(
+        last -> selector.endRequest(last.sender(), last.startNanos(), last.endNanos()));
+    return counts;
   }
 
   @Test

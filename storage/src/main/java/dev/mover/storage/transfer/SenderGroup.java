@@ -3,6 +3,7 @@ package dev.mover.storage.transfer;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.transfer.SenderSelector;
 import dev.mover.rpc.RpcException;
+import dev.mover.rpc.bulk.BulkResponse;
 import dev.mover.rpc.client.RpcCall;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.storage.peer.CloseSnapshotRequest;
@@ -150,10 +151,11 @@ final class SenderGroup {
       throws IOException {
     FetchSnapshotRequest request =
         createRequest(sender, piece.request(), piece.minimumVersion()).setIsPiece(true).build();
+    Optional<BulkResponse<PieceHeader>> response =
+        calls.requestPiece(plan, sender, PeerMethods.FETCH_SNAPSHOT, request, isLate);
+    response.ifPresent(answer -> selector.recordRole(sender, answer.header().getSenderIsLeader()));
     Optional<PieceContent> content =
-        calls
-            .requestPiece(plan, sender, PeerMethods.FETCH_SNAPSHOT, request, isLate)
-            .map(response -> new PieceContent(response.body(), response.header().getVersion()));
+        response.map(answer -> new PieceContent(answer.body(), answer.header().getVersion()));
     content.ifPresent(received -> charge.recordBytes(received.body().getSizeBytes()));
     return content;
   }

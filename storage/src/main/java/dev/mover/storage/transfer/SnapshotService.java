@@ -365,7 +365,12 @@ public final class SnapshotService {
         boolean isPrompt = System.nanoTime() - startNanos <= MAX_PROMPT_PIECE_NANOS;
         (isPrompt ? promptPieceCount : delayedPieceCount).incrementAndGet();
         exchange.sendResponse(
-            PieceHeader.newBuilder().setVersion(getStoreVersion(session)).build(), body, priority);
+            PieceHeader.newBuilder()
+                .setVersion(getStoreVersion(session))
+                .setSenderIsLeader(group.getStatus().leader())
+                .build(),
+            body,
+            priority);
       }
     }
   }

@@ -134,6 +134,45 @@ In `slow-disk` the disks read at about half their limit, so the destinations set
 
 Not run on separate machines: `full-source`, `four-drains` and `many-resources`; and `distant` and `busy-volumes` after 0.3.0. `many-resources` and `cost-tiny-volumes` have never run, and `cost-blobs` not to its end.
 
+## After batches, the faster deletion and the clients' limit
+
+Each case had 16 machines: 3 sources and 6 destinations with 6 cores, 3 directory hosts with 2 or 3, and 2 gateways and 2 clients with 6. A throttled source had a journaled loop device without `discard`.
+Each row is one run, and only the first two shared their machines. No read-back found a lost write.
+
+| Commit | Case | Until empty; the limit | The source's push p99; volume write p99; others' push p99, ms | Stolen | Verdict |
+|---|---|---|---|---|---|
+| 0.3.0 | `fleet` behind 400 Mbit/s | 105.2; 88.5 s. 77.1% of the links, 1.16 sent per byte | 98 → 228; 52 → 99; 84 → 420 | 9% | Valid |
+| `ff5981f7` | The same | 102.8; 88.8 s. 79.2%, 1.09 | 82 → 146; 41 → 84; 45 → 130 | 8% | Valid |
+| `5152e847` | `slow-disk` | 57.3; 31.2 s | 378 → 325; 314 → 327; 97 → 413 | 5% | Valid |
+| `5152e847` | `distant` | 45.3; 9.7 s | 112 → 398; 72 → 322; 53 → 420 | 5% | Valid |
+| `5152e847` | `small-resources` | 161.6; 118 s without the clients' share | 42 → 3,666; 23 → 404; 43 → 606 | 4% | Invalid |
+| `3140f04e` | `small-resources` | 150.6; 118 s | 348 → 154; 269 → 177; 140 → 193 | 4% | Valid |
+| `3140f04e` | `busy-volumes` | 50.7; 34.8 s | 74 → 194; 51 → 594; 41 → 214 | 4% | Valid |
+| `3140f04e` | 400 Mbit/s, with three silent partitions | 116.3; 88.9 s | 74 → 374; 37 → 280; 50 → 321 | 4% | Valid |
+| `3140f04e` | `full-source-short` | 13.4 s | 15,491 → 6,402; 16,581 → 9,437; 138 → 237 | 3% | Invalid, as the source is full |
+
+- **The missed guard was an effect of the machines,** not a regression: the first two rows answer question 3.
+- **`slow-disk`** kept the source's disks at 108–111 of 125 MiB/s, but read 1.61 bytes per byte. Every member rereads each volume that it has never checked, which includes all freshly imported ones.
+- **`distant`** was bound by the destinations' processors (76% busy, a thread waiting 65% of the time), at 45 CPU s/GiB under traffic. So it says little about the delay.
+- **`small-resources` at `5152e847`:** the last switch came after 107 s, but deletion trailed by 65 s, because each member ran a checkpoint of about 5,000 written replicas at its disk's limit.
+  At `3140f04e`, which postpones that, deletion trailed by 0.8 s. That run's p99 before the drain is too high to compare with, because the gateways then lost 28% of their processor time.
+- **The partitions** lasted 5 s each and hit the source's leader, a destination's leader and a relay. No attempt failed, and the slowest writes took 820, 730 and 1,246 ms.
+- **A full source** no longer affects the other namespaces' requests, all of which took under 0.5 s. Its busy volumes waited up to 9.9 s, against a target of 5.
+
+### Full size at `7e29e025`
+
+The 72 machines of [the earlier run](#full-size), but other instances, which lost 7% of their processor time. The sources had journaled loop devices without `discard`, so part of the gain over 133 s is the file system's.
+Eight hosts made a flight recording.
+
+| Question | Measured |
+|---|---|
+| Until the source was empty; the limit | **86.5 s**, invalid; 8.1 s on the links |
+| Half / 90% / all had switched | 63 / 83 / 86 s. The moves from 64 MiB: 18 / 27 / 43 |
+| Had been deleted | 64 / 85 / 86 s |
+| p99 before → during, ms | The source's pushes 62 → 1,136; volume writes 33 → 1,368; the others' pushes 109 → 282 |
+| Each source; each destination | 3.1 of 8 cores and 58 MiB/s sent; 1.0 of 3 cores |
+| What moves waited for | The source leader's queue for processor time: 2,820 thread-seconds, against 62 for its disk, while 30% of its host was idle. The followers' queues were empty |
+
 ## Mistakes in the benchmark
 
 - The first `busy-volumes` run gave the busy repository its full 100 clones a second. They take 30 MiB/s, and the leader had the link of 0.5 Gbit/s, so volume writes took 13 s before the drain. Cases with slow links now use a fifth.

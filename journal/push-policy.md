@@ -41,5 +41,5 @@ The endpoint cannot read the new objects; that would need a quarantine that surv
 
 ## Tests
 
-In the random run, one client replaces the policy while another probes it with stock git and JGit, between two reads of it. A first run of 90 s with 68 faults had 320 probes with a known outcome, and no violation.
+In the random run, one client replaces the policy while another probes it with stock git and JGit, between two reads of it. Two runs, of 90 s with 68 faults and of 120 s with TLS and 87 faults, had 320 and 393 probes with a known outcome, and no violation.
 Nineteen mutations of the product, applied together, failed 37 of the 46 cases in the new test classes.

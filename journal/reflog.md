@@ -72,3 +72,9 @@ The drain moves and deletes 1,500 repositories of 4 KiB without traffic; its fig
 | Destination's writes, KiB | 193; 235; 247 | 221; 266; 218 |
 
 Every range overlaps, but the median push rate is 7% lower. The store's 7 µs explain only 1.5% of the leader's time.
+
+`mover bench push --push-rate 2000` on a shared, loaded host, with the same commits alternately: the servers' CPU for a push was 4.98, 4.89 and 4.68 ms before, and 4.77, 5.09 and 4.75 ms after.
+The host's load decided its latencies: p99 was 24, 49 and 167 ms before, and 287, 18 and 563 ms after.
+
+On that host, `repo reflog --json` listed 100,000 entries in 1.7 to 2.1 s (three runs), and they take 27 MB in an export.
+A storage heap of 1 GiB still accepted one push of a million refs with names of 58 bytes (one run).

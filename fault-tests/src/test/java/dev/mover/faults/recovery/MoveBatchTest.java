@@ -75,14 +75,30 @@ final class MoveBatchTest extends RecoveryTestBase {
   }
 
   @Test
+  void restartedSourceLeaderOpensNoReplicaToMoveIt() throws IOException {
+    source.awaitTruncation();
+    source.forEachMember(cluster::killNode);
+    source.startMembers();
+    String leaderId = source.awaitLeader();
+    cluster.getFailpoints(leaderId).setAction("storage.openReplica", Action.PASS);
+    String reclaim = "coordinator.reclaimDrainedCopy";
+    cluster.getFailpoints(COORDINATOR_ID).setAction(reclaim, Action.BLOCK);
+
+    runMover("drain start ns-1 --wait");
+
+    assertThat(cluster.getFailpoints(leaderId).isReached("storage.openReplica")).isFalse();
+    cluster.getFailpoints(COORDINATOR_ID).clearAction(reclaim);
+    assertDrained();
+  }
+
+  @Test
   void sourceMembersThatCannotServeAreSkipped() throws IOException {
     destination.setFailpoint(SINGLE_RESTORE, Action.PASS);
-    for (String nodeId : source.getPeerIds(source.awaitFollower())) {
+    for (String nodeId : source.getPeerIds(source.awaitLeader())) {
       cluster.getFailpoints(nodeId).setAction("storage.serveSnapshot", Action.THROW);
     }
 
-    // One move in each batch, so that every member is asked first for some.
-    runMover("drain start ns-1 --concurrency 1");
+    runMover("drain start ns-1");
 
     assertDrained();
     assertNoSingleRestore();

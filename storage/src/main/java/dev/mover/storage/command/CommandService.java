@@ -27,7 +27,6 @@ import dev.mover.storage.peer.RestoreRequest;
 import dev.mover.storage.reclaim.ReclaimService;
 import dev.mover.storage.reclaim.ReportCollector;
 import dev.mover.storage.replica.Replica;
-import dev.mover.storage.replica.ReplicaHandle;
 import dev.mover.storage.replica.ReplicaLayout;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.spi.VersionedDigest;
@@ -287,10 +286,8 @@ public final class CommandService {
     if (replica.isEmpty()) {
       return ByteString.EMPTY;
     }
-    try (ReplicaHandle handle = replica.get().acquireHandle()) {
-      VersionedDigest state = handle.getStore().getVersionedDigest();
-      return state.version() == version ? state.digest().toBytes() : ByteString.EMPTY;
-    }
+    VersionedDigest state = replica.get().readDigest();
+    return state.version() == version ? state.digest().toBytes() : ByteString.EMPTY;
   }
 
   private static void checkSpec(ResourceSpec spec) throws RpcException {

@@ -14,6 +14,7 @@ import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.DivergedReplica;
 import dev.mover.storage.spi.PreparedWrite;
+import dev.mover.storage.spi.VersionedDigest;
 import dev.mover.storage.spi.WriteDecision;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -233,6 +234,29 @@ public final class Replica {
   /** Takes the size that a checkpoint has recorded. */
   public void setKnownSizeBytes(long sizeBytes) {
     files.setClosedSizeBytes(sizeBytes);
+  }
+
+  /** Returns the version of the latest record and its digest, unless that needs the disk. */
+  public Optional<VersionedDigest> findKnownDigest() {
+    CopyStore store = files.findOpenStore();
+    return Optional.ofNullable(store != null ? store.getVersionedDigest() : files.getClosedState())
+        .filter(known -> known.version() == getRecord().getVersion() && getFault().isEmpty());
+  }
+
+  /** Takes the digest that a checkpoint has recorded, or null if it has none. */
+  public void setKnownDigest(@Nullable VersionedDigest digest) {
+    files.setClosedState(digest);
+  }
+
+  /** Returns the digest at the record's version or a later one. Opens the store if necessary. */
+  public VersionedDigest readDigest() throws ReplicaUnavailableException {
+    Optional<VersionedDigest> known = files.isOpen() ? Optional.empty() : findKnownDigest();
+    if (known.isPresent()) {
+      return known.get();
+    }
+    try (ReplicaHandle handle = acquireHandle()) {
+      return handle.getStore().getVersionedDigest();
+    }
   }
 
   /** Returns the approximate size, or 0 if it is unknown. */

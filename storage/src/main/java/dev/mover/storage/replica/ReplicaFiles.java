@@ -23,6 +23,7 @@ import dev.mover.storage.spi.ResourceStore;
 import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SavedReplicas;
 import dev.mover.storage.spi.SnapshotSource;
+import dev.mover.storage.spi.VersionedDigest;
 import dev.mover.storage.spi.WriteBuffer;
 import java.io.IOException;
 import java.nio.file.LinkOption;
@@ -57,6 +58,10 @@ final class ReplicaFiles {
   private final ReplicaStateHolder state;
 
   private volatile @Nullable CopyStore store;
+
+  /** The state of the closed store, if the record had the same version when that became known. */
+  private volatile @Nullable VersionedDigest closedState;
+
   private volatile long closedSizeBytes = -1;
 
   /** Held from the start of a state transfer until the next restore. */
@@ -92,6 +97,16 @@ final class ReplicaFiles {
   /** Takes the size that a checkpoint has recorded. */
   void setClosedSizeBytes(long sizeBytes) {
     closedSizeBytes = sizeBytes;
+  }
+
+  @Nullable VersionedDigest getClosedState() {
+    return closedState;
+  }
+
+  void setClosedState(@Nullable VersionedDigest storeState) {
+    boolean isCurrent =
+        storeState != null && storeState.version() == replica.getRecord().getVersion();
+    closedState = isCurrent ? storeState : null;
   }
 
   DivergedReplica openDiverged() {
@@ -271,6 +286,7 @@ final class ReplicaFiles {
     if (state.getState().isUsable()) {
       closedSizeBytes = openStore.getSizeBytes();
     }
+    setClosedState(replica.getFault().isEmpty() ? openStore.getVersionedDigest() : null);
     store = null;
     context.openReplicas().remove(replica);
     openStore.close();
@@ -529,6 +545,7 @@ final class ReplicaFiles {
 
   private void setStore(CopyStore openStore) {
     store = openStore;
+    closedState = null;
     context.openReplicas().add(replica);
   }
 

@@ -297,7 +297,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
         writeCheckpoint(
             index,
             capturedTerm,
-            ReplicaSizes.addSizes(changeIndex.addIndexes(copies.get()), replicas),
+            ReplicaSummaries.addSummaries(changeIndex.addIndexes(copies.get()), replicas),
             backup,
             sealCheck,
             List.of());
@@ -426,7 +426,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     durableIndex = checkpoint.index();
     term = checkpoint.term();
     records.getRecords().forEach(record -> publishRecord(record, List.of()));
-    ReplicaSizes.restoreSizes(checkpoint.copies(), replicas);
+    ReplicaSummaries.loadSummaries(checkpoint.copies(), replicas);
     repairer.scheduleChecks(checkpoint.faultyReplicas());
   }
 

@@ -33,9 +33,11 @@ import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -80,7 +82,12 @@ public final class ChangeFeed {
         _ -> pool,
         request -> request.getCopy().getResourceId(),
         this::handleGetChanges);
-    server.register(PeerMethods.GET_CHANGES_BATCH, this::handleBatch);
+    server.registerPooled(
+        PeerMethods.GET_CHANGES_BATCH,
+        _ -> pool,
+        batch ->
+            batch.getRequestsCount() == 0 ? "" : batch.getRequests(0).getCopy().getResourceId(),
+        this::handleBatch);
     server.register(
         PeerMethods.CHARGE_BANDWIDTH,
         request -> {
@@ -90,20 +97,22 @@ public final class ChangeFeed {
   }
 
   /**
-   * Requests for sizes come first and open the stores. Those for changes then wait for neither the
-   * disk nor bandwidth, which matters because each may close a gate.
+   * Requests for sizes come first, and open the stores whose digest is unknown. Those for changes
+   * then wait for neither the disk nor bandwidth, which matters because each may close a gate.
    */
   private GetChangesBatchResponse handleBatch(GetChangesBatch batch)
       throws IOException, InterruptedException {
     group.checkLeader();
     Map<CopyId, GetChangesResponse> responses = new HashMap<>();
+    Map<Boolean, List<GetChangesRequest>> requestsByNeed =
+        batch.getRequestsList().stream().collect(Collectors.partitioningBy(this::needsDisk));
     BatchReads.readAll(
-        batch.getRequestsList().stream().filter(request -> request.getBaseVersion() < 0).toList(),
+        requestsByNeed.getOrDefault(true, List.of()),
         request -> Optional.of(Map.entry(request.getCopy(), handleGetChanges(request))),
         entry -> responses.put(entry.getKey(), entry.getValue()));
     long sizeBytes = 0;
-    for (GetChangesRequest request : batch.getRequestsList()) {
-      if (request.getBaseVersion() >= 0 && sizeBytes < MAX_BATCH_BYTES) {
+    for (GetChangesRequest request : requestsByNeed.getOrDefault(false, List.of())) {
+      if (sizeBytes < MAX_BATCH_BYTES) {
         try {
           GetChangesResponse changes =
               handleGetChanges(request.toBuilder().setIsPaused(true).build());
@@ -120,6 +129,11 @@ public final class ChangeFeed {
                 batch.getRequestsList(),
                 request -> responses.getOrDefault(request.getCopy(), DEFERRED)))
         .build();
+  }
+
+  private boolean needsDisk(GetChangesRequest request) {
+    return request.getBaseVersion() < 0
+        && replicas.findReplica(request.getCopy()).flatMap(Replica::findKnownDigest).isEmpty();
   }
 
   /** Needs no ReadIndex: any committed prefix is correct, and Seal refuses a stale version. */
@@ -216,25 +230,19 @@ public final class ChangeFeed {
   private GetChangesResponse readChanges(GetChangesRequest request, Replica replica)
       throws IOException {
     CopyRecord record = replica.getRecord();
-    try (ReplicaHandle handle = replica.acquireHandle()) {
-      GetChangesResponse.Builder response =
-          GetChangesResponse.newBuilder()
-              .setVersion(record.getVersion())
-              .setSizeBytes(handle.getStore().getSizeBytes());
-      if (request.getBaseVersion() >= 0) {
-        addRange(
-            response,
-            replica,
-            record,
-            handle.getStore().getVersionedDigest(),
-            request.getBaseVersion());
-      }
-      if (response.hasRange() && request.getIncludeReceipts()) {
-        long endVersion = request.getBaseVersion() + response.getRange().getChangesCount();
-        response.setReceipts(state.getRecords().getReceipts(record.getId()).getHistory(endVersion));
-      }
-      return response.build();
+    VersionedDigest storeState = replica.readDigest();
+    GetChangesResponse.Builder response =
+        GetChangesResponse.newBuilder()
+            .setVersion(record.getVersion())
+            .setSizeBytes(replica.getSizeBytes());
+    if (request.getBaseVersion() >= 0) {
+      addRange(response, replica, record, storeState, request.getBaseVersion());
     }
+    if (response.hasRange() && request.getIncludeReceipts()) {
+      long endVersion = request.getBaseVersion() + response.getRange().getChangesCount();
+      response.setReceipts(state.getRecords().getReceipts(record.getId()).getHistory(endVersion));
+    }
+    return response.build();
   }
 
   /** The range ends at the version of {@code record} or before it. */

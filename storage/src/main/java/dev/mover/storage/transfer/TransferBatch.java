@@ -190,10 +190,11 @@ final class TransferBatch {
   }
 
   /**
-   * Batches go to all members of the source, and fewer to one that answers slowly. The next member
-   * is asked if one omits most of its request, which is no property of single copies.
+   * Batches go to the source's followers, and fewer to one that answers slowly. The leader, which
+   * also serves the clients, comes last. The next member is asked if one omits most of its request,
+   * which is no property of single copies.
    */
-  private List<WholeSnapshot> fetchSnapshots(Map<CopyId, Round> selected) {
+  private List<WholeSnapshot> fetchSnapshots(Map<CopyId, Round> selected) throws RpcException {
     Map<CopyId, Round> missing = new LinkedHashMap<>(selected);
     List<WholeSnapshot> snapshots = new ArrayList<>();
     SenderSelector selector = context.relays().getSelector();
@@ -201,9 +202,13 @@ final class TransferBatch {
         new ArrayList<>(
             Lists.transform(
                 context.namespaces().getMembers(sourceNamespace), NodeAddress::getAddress));
+    String leader = context.namespaces().getClient(sourceNamespace).getLeaderAddress();
     while (!senders.isEmpty()) {
       long startNanos = System.nanoTime();
-      String sender = selector.beginRequest(senders, selected.keySet().hashCode(), startNanos);
+      List<String> followers = senders.stream().filter(other -> !other.equals(leader)).toList();
+      String sender =
+          selector.beginRequest(
+              followers.isEmpty() ? senders : followers, selected.keySet().hashCode(), startNanos);
       List<WholeSnapshot> received = callSender(sender, missing);
       selector.endRequest(sender, startNanos, System.nanoTime());
       snapshots.addAll(received);
@@ -280,7 +285,7 @@ final class TransferBatch {
     return context
         .namespaces()
         .getClient(sourceNamespace)
-        .callBulkMethod(PeerMethods.GET_CHANGES_BATCH, batch)
+        .callBulkMethod(PeerMethods.GET_CHANGES_BATCH.toMultiplexed(), batch)
         .getResponsesList();
   }
 }

@@ -32,6 +32,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -369,13 +370,24 @@ class RouterTest {
   void aRefusingNamespaceReceivesFewerAttemptsThanRequestsAreHeld(RpcException.Status status) {
     router = cluster.createRouter(SHORT_HOLD);
     cluster.source.setReplies(failWith(status));
+    AtomicInteger refusedVersionRequestCount = new AtomicInteger();
+    if (status == RpcException.Status.NOT_LEADER) {
+      // Only a leader answers a version request, and each answer shows that one is available.
+      cluster.source.versionReply =
+          () -> {
+            refusedVersionRequestCount.incrementAndGet();
+            return failWith(status).produceResponse();
+          };
+    }
 
     List<CompletableFuture<ByteString>> writes = startWrites(2000);
 
     assertThat(writes)
         .allSatisfy(
             write -> assertThatThrownBy(write::join).hasCauseInstanceOf(AccessException.class));
-    assertThat(cluster.source.writes.size()).isLessThan(writes.size() / 2);
+    assertThat(cluster.source.writes.size() + refusedVersionRequestCount.get())
+        .isPositive()
+        .isLessThan(writes.size() / 2);
   }
 
   @Test

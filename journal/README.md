@@ -53,6 +53,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The Raft library](raft-library.md)
 - [The log store](log-store.md)
 - [The commit path](commit-path.md)
+- [The cost of a push at a namespace's usual rate](push-cost.md)
 - [The replica count](replica-count.md)
 - [Balancing leaders](leader-balancing.md)
 - [Replacing a silent leader](fast-failover.md)

@@ -93,3 +93,18 @@ and was slower than [an earlier one](directory-store.md#twenty-two-million-with-
 
 These are the directory's costs only; no storage node takes part. To repeat the run, use
 `bench/component.sh directory NEW_DIRECTORY 2190000`. It takes about four minutes, or over half an hour with 22000000.
+
+## Many gateways at once
+
+Every gateway loads every route, and nothing bounded that work on the leader. The same benchmark now has 64 clients load pages for 10 s, beside the lookups on which loading gateways depend.
+It ran with 400,000 resources, all processes on 6 cores of a shared host, in three rounds for each build. The builds did not alternate, and the load average was 140 after the first and 74 after the second.
+
+| | Unbounded | One page at a time for every three cores |
+|---|---|---|
+| Lookup p50, ms | 78, 201, 181 | 1, 1, 1 |
+| Lookup p99, ms | 2,073, 3,117, 1,364 | 18, 12, 32 |
+| Routes served, millions | 4.0, 1.0, 3.0 | 8.7, 11.6, 5.3 |
+| Pages that timed out; reports of a silent leader | 107; 6 | 0; 0 |
+
+A request that has waited 250 ms gets an empty page. A refusal would be retried inside the client for 5 s, during which the gateway follows no revocation.
+At that rate, 64 gateways would need 20–45 minutes for 22 million routes (extrapolated), and serve by lookup meanwhile. A cluster of 100 namespaces with that many resources has not been run.

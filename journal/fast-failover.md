@@ -66,9 +66,37 @@ None of these was timed by itself.
 - Each checkpoint interval is shortened by a random amount of up to a quarter.
 - While the directory is late, a gateway asks 64 storage nodes a second for revocations, instead of all of them twice. With 100 namespaces it reaches each in 2 s, and every member in 5 s.
 
+## On separate machines
+
+One drain at `3140f04e` on 16 machines, behind 400 Mbit/s, with three silent partitions of 5 s. No request failed. All figures are measured.
+
+| Partitioned | Slowest write | Afterwards |
+|---|---|---|
+| The source's leader | 820 ms | The next second had a median of 29 ms, and the return no effect |
+| A destination's leader | 730 ms | The same, at 27 ms |
+| A relay, whose host also led another namespace | 1,246 ms | The median had been above 100 ms for the 6 s before the fault |
+
+The source had its new leader 330 ms after the command that cut the link. **The other 500 ms are the new leader's backlog, so the target of 0.5 s is missed during a drain.**
+A member that has never led runs a leader's code in the interpreter. In one local profile, such a member used 1.6 s of CPU time around its election, 0.6 s of it in the compilers; one that had led before used 0.5 s.
+Gateways also need new TLS connections to it. Validating a sample of committed pushes on the followers would compile about half of that code; it was not built.
+
+Without a drain, `bench/failover.py` at 400 pushes/s on a dedicated machine gave 351–501 ms in twelve failovers (median 390), and no election in nine disk stalls or three runs with a third of the processor time lost.
+The build before [the longer deferral](push-cost.md) gave 326–754 ms (median 397).
+
+## Needless elections
+
+In four drains on 16–17 machines, each had one election after a leader had paused for 0.3–0.6 s; three of them followed the drain. A full-size drain had two among 60 groups, after pauses of about 0.4 and 0.8 s.
+
+- **The probable cause is the heap's growth.** A node pre-touches its heap, and G1 does so inside the pause that expands it. The destinations' heaps had grown from about 750 to 2,500 MiB.
+  A program with a growing live set and the same flags paused for 200–310 ms at each expansion, and for at most 100 ms with `-XX:MinHeapFreeRatio=15`, with twice as many pauses and the same total.
+  That is now the default. No collection log of such a node has confirmed the cause.
+- **The balancer answered each election with two handovers,** within 2 s. It now [waits during a drain](leader-balancing.md#during-a-drain).
+
+A longer timeout was rejected, because it would add its length to every real failover.
+
 ## What remains
 
-- **The slow 20 s after a leader's return** were seen once, on 72 machines, and were not reproduced. After SIGCONT there was no slow write. In one of two restarts, pushes stalled for 2.2 s between the kill and the
-  new process's first log line, so before any catch-up; all members shared one loop device on a loaded host. That rules out none of the candidates: the catch-up on a saturated link, a majority without a spare, and the balancer's handover after exactly 20 s.
+- **The slow 20 s after a leader's return** were seen once, on 72 machines whose destination hosts had two cores, and remain unexplained. Neither the partitions above nor a local restart of a silent leader reproduced them.
+  A restart on separate machines was not repeated, so the catch-up of a cold process is still a candidate.
 - A node's timeout starts at 1 s, and reaches its minimum after about 13 s. A pause of under 2 s raises it again.
-- Streams that have begun, such as a clone or a transfer, still notice a silent node after 2 s.
+- Streams that have begun, such as a clone or a transfer, still notice a silent node after 2 s. Ending them at an election would restart them after each of the pauses above, and a restarted clone can fail.

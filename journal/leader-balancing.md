@@ -35,3 +35,16 @@ Leading can itself make a member slow, which would rotate the leadership forever
 
 `LeaderBalancingAcceptanceTest` restarts one of three hosts while stock git pushes and a repository moves.
 The gain in throughput on separate machines has not been measured, nor have the thresholds for slowness been tried on a failing disk.
+
+## During a drain
+
+An election leaves one host with a leader too many and one with a leader too few. In four drains on separate machines, the balancer answered each election with a chain of two handovers, which tripled the leader changes.
+Each interrupts the namespace's moves, and costs a host that has not led it [about a second of CPU time](fast-failover.md#on-separate-machines).
+
+| Option | Assessment |
+|---|---|
+| No balancing during a drain | A production drain takes hours |
+| A hold-down for the deposed member | The chain then reaches its host through another namespace |
+| A difference of two must last six stability periods (chosen) | Larger differences, slow leaders and the hosts of the draining namespace do not wait |
+
+The gain in latency was not measured.

@@ -85,12 +85,12 @@ The build before [the longer deferral](push-cost.md) gave 326–754 ms (median 3
 
 ## Needless elections
 
-In four drains on 16–17 machines, each had one election after a leader had paused for 0.3–0.6 s; three of them followed the drain. A full-size drain had two among 60 groups, after pauses of about 0.4 and 0.8 s.
+In four drains on 16–17 machines, each had an election after a leader had paused for 0.3–0.6 s; three of them followed the drain. A full-size drain had two among 60 groups, after pauses of about 0.4 and 0.8 s.
 
 - **The probable cause is the heap's growth.** A node pre-touches its heap, and G1 does so inside the pause that expands it. The destinations' heaps had grown from about 750 to 2,500 MiB.
   A program with a growing live set and the same flags paused for 200–310 ms at each expansion, and for at most 100 ms with `-XX:MinHeapFreeRatio=15`, with twice as many pauses and the same total.
   That is now the default. No collection log of such a node has confirmed the cause.
-- **The balancer answered each election with two handovers,** within 2 s. It now [waits during a drain](leader-balancing.md#during-a-drain).
+- **The balancer answered each of the first four with two handovers,** within 2 s. It now [waits during a drain](leader-balancing.md#during-a-drain).
 
 A longer timeout was rejected, because it would add its length to every real failover.
 

@@ -38,7 +38,7 @@ The gain in throughput on separate machines has not been measured, nor have the 
 
 ## During a drain
 
-An election leaves one host with a leader too many and one with a leader too few. In four drains on separate machines, the balancer answered each election with a chain of two handovers, which tripled the leader changes.
+An election leaves one host with a leader too many and one with a leader too few. In four drains on separate machines, the balancer answered an election with a chain of two handovers, which tripled the leader changes.
 Each interrupts the namespace's moves, and costs a host that has not led it [about a second of CPU time](fast-failover.md#on-separate-machines).
 
 | Option | Assessment |

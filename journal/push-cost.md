@@ -47,7 +47,7 @@ None was timed by itself.
 ## Result
 
 Three alternating runs on a dedicated machine with 32 cores, beside two other benchmarks; its host was contended during the first pair. Compilation is included.
-The later build also has every other change of that period, such as the reflog, which adds about 0.1 ms.
+The later build also has every other change of that period, such as the reflog, which took 0.04 ms in a profile at 1,000 a second.
 
 | | `ff5981f7` | Now |
 |---|---|---|

@@ -32,6 +32,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The start, the order and the tail of a drain](drain-tails.md)
 - [Doing each check once](single-checks.md)
 - [The sweep's cost for each small copy](sweep-cost.md)
+- [What serialized the deletion of old copies](reclaim-pipeline.md)
 - [Reading a new replica back](read-back.md)
 
 ## Scheduling and memory

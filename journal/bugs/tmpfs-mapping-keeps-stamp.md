@@ -10,7 +10,7 @@ write sets the change time. tmpfs has no writeback, so the read already maps the
 **Fix.** A full check keeps a stamp only on ext4, XFS and Btrfs, each of which passed the same 18 edits. Elsewhere the sweep reads the blocks. A list of the file systems
 that are known to fail was rejected: an overlay hides the type below it.
 
-**Left.** On tmpfs the comparison between a member's report and its unlink has the same gap, as it had in 0.3.0 (inferred from the code). `docs/protocol.md` lists it.
+**The same gap before the unlink.** The comparison between a member's report and its unlink missed such a write too, as in 0.3.0. On tmpfs, ramfs and overlays that stamp now also hashes the content (`FileStampTest`).
 
 **Test.** `IdleVolumeTest`. Its first version passed without the fix: a volume that was written before its member was killed was reread anyway, probably because
 the first check removes the inherited dirty marker after the stamp is taken. The test now creates the volume after the restart.

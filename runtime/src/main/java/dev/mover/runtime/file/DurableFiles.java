@@ -233,18 +233,20 @@ public final class DurableFiles {
           && (int) Files.getAttribute(path, "unix:nlink") == 1) {
         truncateGradually(path);
       }
-      Files.deleteIfExists(path);
+      long result = SystemCalls.unlink(path);
+      if (result != -SystemCalls.ENOENT) {
+        SystemCalls.checkResult(result, path);
+      }
     }
   }
 
-  /** Keeps a file that has replaced {@code directory}. */
+  /** Keeps {@code directory} if it holds a file, or if a file has replaced it. */
   private static void deleteIfEmpty(Path directory) throws IOException {
-    try {
-      if (isDirectory(directory, LinkOption.NOFOLLOW_LINKS)) {
-        Files.deleteIfExists(directory);
-      }
-    } catch (DirectoryNotEmptyException _) {
-      // It holds a file that is kept.
+    long result = SystemCalls.rmdir(directory);
+    if (result != -SystemCalls.ENOENT
+        && result != -SystemCalls.ENOTDIR
+        && result != -SystemCalls.ENOTEMPTY) {
+      SystemCalls.checkResult(result, directory);
     }
   }
 
@@ -258,12 +260,7 @@ public final class DurableFiles {
    * code that costs ten times the system call.
    */
   public static boolean isAbsent(Path path) {
-    String name = path.toString();
-    if (!CharMatcher.ascii().matchesAllOf(name)) {
-      // The string may have lost bytes of the name.
-      return Files.notExists(path, LinkOption.NOFOLLOW_LINKS);
-    }
-    long result = SystemCalls.probeLink(name);
+    long result = SystemCalls.probeLink(path);
     return result == -SystemCalls.ENOENT || result == -SystemCalls.ENOTDIR;
   }
 

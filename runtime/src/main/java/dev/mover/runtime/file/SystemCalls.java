@@ -1,5 +1,8 @@
 package dev.mover.runtime.file;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.net.URLDecoder;
+import com.google.common.base.CharMatcher;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -39,6 +42,7 @@ public final class SystemCalls {
 
   private static final int EINTR = 4;
   static final int ENOTDIR = 20;
+ static final int ENOTEMPTY = 39;
   private static final int O_CLOEXEC = 0x80000;
   private static final int OWNER_READ_WRITE = 0x180;
   private static final int PUNCH_HOLE_KEEP_SIZE = 3;
@@ -67,6 +71,10 @@ public final class SystemCalls {
   private static final MethodHandle READLINK =
       linkFunction(
           "readlink", FunctionDescriptor.of(JAVA_LONG, ADDRESS, ADDRESS, JAVA_LONG), ERRNO);
+  private static final MethodHandle UNLINK =
+      linkFunction("unlink", FunctionDescriptor.of(JAVA_INT, ADDRESS), ERRNO);
+  private static final MethodHandle RMDIR =
+      linkFunction("rmdir", FunctionDescriptor.of(JAVA_INT, ADDRESS), ERRNO);
   private static final MethodHandle CLOSE =
       linkFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
   private static final MethodHandle PREAD = linkFunction("pread", TRANSFER, ERRNO);
@@ -121,7 +129,7 @@ public final class SystemCalls {
 
   public static int open(Path path, int flags) {
     try (Arena arena = Arena.ofConfined()) {
-      MemorySegment name = arena.allocateFrom(path.toString());
+      MemorySegment name = encodePath(path, arena);
       return (int)
           invokeFunction(
               state -> (int) OPEN.invokeExact(state, name, flags | O_CLOEXEC, OWNER_READ_WRITE));
@@ -129,12 +137,27 @@ public final class SystemCalls {
   }
 
   /** Reads and discards the first byte of a symbolic link. Any other file gives EINVAL. */
-  static long probeLink(String path) {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment name = arena.allocateFrom(path);
+  static long probeLink(Path path) {
+ try (Arena arena = Arena.ofConfined()) {
+ MemorySegment name = encodePath(path, arena);
       MemorySegment target = arena.allocate(1);
       return invokeFunction(
           state -> (long) READLINK.invokeExact(state, name, target, target.byteSize()));
+    }
+  }
+
+  /** Unlike {@link java.nio.file.Files#delete}, this and {@link #rmdir} need no {@code lstat}. */
+  static long unlink(Path path) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment name = encodePath(path, arena);
+      return invokeFunction(state -> (int) UNLINK.invokeExact(state, name));
+    }
+  }
+
+  static long rmdir(Path path) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment name = encodePath(path, arena);
+      return invokeFunction(state -> (int) RMDIR.invokeExact(state, name));
     }
   }
 
@@ -211,7 +234,7 @@ public final class SystemCalls {
 
   static int statvfs(Path path, MemorySegment result) {
     try (Arena arena = Arena.ofConfined()) {
-      MemorySegment name = arena.allocateFrom(path.toString());
+      MemorySegment name = encodePath(path, arena);
       return (int) invokeFunction(state -> (int) STATVFS.invokeExact(state, name, result));
     }
   }
@@ -226,6 +249,17 @@ public final class SystemCalls {
   public static String describeError(int errno) {
     long address = invokeFunction(_ -> (long) STRERROR.invokeExact(errno));
     return MemorySegment.ofAddress(address).reinterpret(Integer.MAX_VALUE).getString(0);
+  }
+
+  /** A path's string loses bytes that are invalid in the locale. Its URI percent-encodes them. */
+  private static MemorySegment encodePath(Path path, Arena arena) {
+    String name = path.toString();
+    if (!CharMatcher.ascii().matchesAllOf(name) || name.indexOf('?') >= 0) {
+      // The slash that ends a directory's URI would resolve a symbolic link.
+      String encoded = CharMatcher.is('/').trimTrailingFrom(path.toUri().getRawPath());
+      name = URLDecoder.decode(encoded.replace("+", "%2B"), ISO_8859_1);
+    }
+    return arena.allocateFrom(name, ISO_8859_1);
   }
 
   private static long invokeFunction(Invocation invocation) {

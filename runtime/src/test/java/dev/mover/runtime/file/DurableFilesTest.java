@@ -1,5 +1,9 @@
 package dev.mover.runtime.file;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.io.OutputStream;
+import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -43,6 +47,21 @@ final class DurableFilesTest {
           .as(name)
           .isEqualTo(Files.notExists(path, LinkOption.NOFOLLOW_LINKS));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%FF%FE", "%C3%A9+%25%20%3F"})
+  void nameWithAnyBytesIsFoundAndDeleted(String encodedName) throws IOException {
+    Path parent = Files.createDirectory(Path.of(URI.create(directory.toUri() + encodedName)));
+    Path file = parent.resolve(parent.getFileName());
+    try (OutputStream _ = Files.newOutputStream(file)) {
+      assertThat(DurableFiles.isAbsent(file)).isFalse();
+      assertThat(OpenFiles.findWriters(file)).isNotEqualTo(OpenFiles.Writers.NONE);
+    }
+
+    DurableFiles.deleteGradually(parent);
+
+    assertThat(directory).isEmptyDirectory();
   }
 
   @Test

@@ -247,6 +247,7 @@ public final class StorageNode implements Closeable {
     isClosed = true;
     reporter.markStopping();
     diskWatchdog.stopWaiting();
+    state.stopPostponingCheckpoints();
     // Leadership moves first, so that no new read starts here.
     group.getLog().close();
     readBatcher.close();

@@ -1,6 +1,5 @@
 package dev.mover.runtime.file;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.concurrent.ParallelTasks;
@@ -9,7 +8,6 @@ import dev.mover.runtime.failure.Fatal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileSystemException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;

@@ -1,12 +1,11 @@
 package dev.mover.runtime.file;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.net.URLDecoder;
-import com.google.common.base.CharMatcher;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Throwables;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -14,6 +13,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.net.URLDecoder;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 
@@ -42,7 +42,7 @@ public final class SystemCalls {
 
   private static final int EINTR = 4;
   static final int ENOTDIR = 20;
- static final int ENOTEMPTY = 39;
+  static final int ENOTEMPTY = 39;
   private static final int O_CLOEXEC = 0x80000;
   private static final int OWNER_READ_WRITE = 0x180;
   private static final int PUNCH_HOLE_KEEP_SIZE = 3;
@@ -138,8 +138,8 @@ public final class SystemCalls {
 
   /** Reads and discards the first byte of a symbolic link. Any other file gives EINVAL. */
   static long probeLink(Path path) {
- try (Arena arena = Arena.ofConfined()) {
- MemorySegment name = encodePath(path, arena);
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment name = encodePath(path, arena);
       MemorySegment target = arena.allocate(1);
       return invokeFunction(
           state -> (long) READLINK.invokeExact(state, name, target, target.byteSize()));

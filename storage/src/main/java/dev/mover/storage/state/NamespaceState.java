@@ -74,7 +74,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   private final TombstoneRepairer tombstoneRepairer;
   private final AtomicLong writeCount = new AtomicLong();
 
-  /** The highest index for which another member has requested a checkpoint in vain. */
+  /** No checkpoint is postponed until this index is durable, since someone waits for it. */
   private final AtomicLong awaitedIndex = new AtomicLong();
 
   private final Map<CopyId, Cutover> cutovers = new ConcurrentHashMap<>();
@@ -133,6 +133,11 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
           exchange.respond(Empty.getDefaultInstance());
           checkpoints.sendCheckpoint(exchange.getResponseBody());
         });
+  }
+
+  /** Precedes the close of the log, which waits for its checkpoints. */
+  public void stopPostponingCheckpoints() {
+    awaitedIndex.set(Long.MAX_VALUE);
   }
 
   /** Returns the records for reading. */

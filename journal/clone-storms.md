@@ -1,5 +1,7 @@
 # Clone storms
 
+The [reachability index](reachability-index.md) has since replaced the bitmap, and [responses are cached](response-cache.md).
+
 ## Problem
 
 Sixteen concurrent clones of git/git took 63 s, against 15 s from `git http-backend` with bitmaps. Each walked the whole

@@ -21,3 +21,19 @@ Small fetches and listings stay on the leader, because a grant costs about as mu
 
 A silent follower would cost each read the 2 s of the connection's timeout. It therefore responds before it reads any file; after 300 ms without that response the leader serves the read,
 and the gateway avoids the follower for 5 s.
+
+## Measurements
+
+One repository of 800 files had 50 pushes to HEAD, 200 one-commit fetches and 100 depth-1 clones a second for 30 s, and moved twice meanwhile. The load was open-loop, on
+[a shared host](reachability-index.md#measurements), with one gateway. The figures include the response cache and the cached entries. No request failed in any run.
+
+| | `ff5981f7`, one run | Now, two runs |
+|---|---|---|
+| Clone p50; p99 | 26 s; 54 s | 27, 30 ms; 189, 344 ms |
+| Fetch p99 | 10.5 s | 70, 97 ms |
+| Push p99 | 16.8 s | 80, 390 ms |
+| CPU seconds for each second of load: the three busiest storage nodes; the gateway | 17.9; 3.4 | 1.5, 1.4; 1.1, 0.9 |
+
+32 clients whose depth-1 clones all missed the cache cost the three members 36, 30 and 29 ms for each clone, so the choice spreads the work.
+Two fault runs of 120 s, one with TLS, had 172 faults of which 39 were kills, 9,767 fetches and 33,518 ref listings, and no violation.
+In the first, the gateways' counters showed about half of the streamed reads from the cache and a fifth from followers.

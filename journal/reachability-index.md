@@ -36,3 +36,30 @@ A copy from an unchanged directory is still resent. If the pack exceeds 64 bytes
 A shallow pack omits the bases of most stored deltas, and encoding those entries again was 89% of its cost. The [response cache](response-cache.md) does not help while the tip moves.
 The process's cache therefore keeps each new entry, by the stored entry and the base that was offered to it. Keeping whatever base was cached would hit more often,
 but members with equal packs would then send different bytes, which a [resumed read](resumed-reads.md) compares.
+
+## Measurements
+
+One shared host with 32 cores and a load average of 30 to 130, data in tmpfs, three replicas, no TLS. The peer is `git upload-pack --stateless-rpc` 2.39.5 on a pipe, after `repack -adb` and with a commit graph.
+It gets the same request, alternately with mover, and has no HTTP hop. No client indexed the pack, and a unique agent line defeated the response cache.
+Each figure is mover's time as a multiple of git's: the median of 3 to 21 requests, and single requests after a move. A list has one figure for each run.
+
+| | git/git, `ff5981f7` | git/git | django | redis |
+|---|---|---|---|---|
+| Clone (git: 1.2, 1.0 and about 1 s) | 2.0 | 0.86, 0.73 | 0.93 | 0.77 |
+| First clone after a move | 5.6, 8.4 | 0.62, 0.93, 1.05, 0.75 | 1.13, 0.92 | 0.99, 0.80 |
+| `blob:none` | 11.5 | 0.96, 0.99 | 0.97 | 0.94 |
+| `tree:0` | 6.1 | 0.90, 0.95 | 0.83 | 0.86 |
+| `blob:limit=100k` | 7.5 | 0.72, 0.76 | 0.82 | 0.63 |
+| Fetch of 1,000 first-parent commits | 11.3 | 0.90, 0.69 | 0.87 | 0.85 |
+| Of 50 | 2.6 | 0.68, 0.50 | 1.00 | 1.43 |
+| Of 1 | 0.30 | 0.17, 0.20 | 0.23 | 1.09 |
+| Depth 1, repeated; the first | 0.39; 0.41 | 0.05; 0.50, 0.33 | 0.07; 0.42 | 0.07; 0.32 |
+
+One commit in a tree of 300,000 files took 221 ms before, and 6 and 8 ms now, against git's 24 to 32. Stock `git clone` of redis took 7.2 s, against 6.4 s through `file://`, and received the same objects; so did partial and shallow clones, in equal times.
+
+The index alone cut the storage node's CPU time for a `blob:none` clone from 5.3 to 0.37 s, but the clone still took twice git's time, because of [the gateway](response-cache.md#measurements).
+
+- **Wrong guess: the index pays only from 64 commits.** The fetches of 50 commits above walked on django and redis, and sent 4.4 and 1.7 times git's bytes, because a walk knows only the boundary's objects as delta bases.
+  The threshold is now 16 commits, or one for each 16,384 objects. Those two figures were not measured again.
+- **Costs.** Each member walks an imported history once: about 14 s of CPU time for git/git on the loaded host (estimated from the followers' totals). A clone that arrives before that has ended walks too, and took 13 s, against 9.6 s before in another run.
+- **Still worse than git:** a shallow pack is 10–40% larger, because new entries get no search for a base and the fastest compression.

@@ -30,3 +30,23 @@ because members do not produce equal bytes. The request that came first receives
 
 A response of up to 16 MiB stays in blocks on the heap, and a larger one moves to the spool. Listings are not parsed, and a complete response needs no checksum for resumption.
 Most responses are never repeated, so they expire after 10 s, before the kernel writes them back. Idle ones yield to any other use of the spool or of their pool.
+
+## Measurements
+
+The conditions are [those of the index](reachability-index.md#measurements). Clients are closed loops.
+
+| | `ff5981f7` | Now | git |
+|---|---|---|---|
+| 32 equal depth-1 clones of git/git, everything on 8 cores; one run | 2.2/s in an earlier run | 356/s | 3.1/s |
+| The same, each with another agent line: followers and cached entries, without this cache | | 50/s | |
+| 16 equal clones of git/git, three alternating rounds | | 1.28, 1.95, 1.71 s | 2.84, 3.64, 2.85 s |
+| Pushes a second with the advertisement of 100,000 refs, three alternating runs at a load average of 50 to 145 | 21, 22, 79 | 128, 194, 664 | |
+| The gateway's CPU time for each | 96, 100, 77 ms | 10, 10, 7 ms | |
+| The same at a load average of about 30; with those refs hidden; one run | | 786; 3,779 | |
+| CPU time of all nodes for a tiny clone that misses the cache, in those alternating runs | 4.7, 4.1, 2.9 ms | 3.5, 2.3, 2.0 ms | |
+
+A clone of 320 MB first cost the gateway 2.3 s of CPU time, mostly in thread switches: it wrote and read its spool file 64 KiB at a time, on another thread. Batches of 960 KiB left 0.9 to 1.1 s.
+Hashing the pack on a second thread then took the 16 clones from 1.5 to between 1.7 and 2.2 times git's speed.
+
+**What stands in the way of twice git's speed in every round** is the withholding. A clone's first pack byte arrives after 0.6 to 0.8 s and its last 0.3 to 0.4 s later, so overlapping the two would save a third (extrapolated).
+A stock client would not notice, since it indexes that pack for half a minute.

@@ -49,7 +49,18 @@ The host's processors were saturated, and waited 146 to 469 s for their hypervis
 | Its writes for each copy and source member | 2.3, 3.7, 4.2 | 3.2, 2.1, 2.1 |
 
 One host is bound by its processors, so the moves lose there what the deletions gain. On 72 machines (`7e29e025`, one run, with other changes), deletion trailed the last switch by 0.5 s instead of 71 s.
-On slow disks it still trailed by 57 s (`5152e847`, one run), which exposed the checkpoints.
+
+On separate machines with disks of 3,000 operations a second (`small-resources`, one run each; other changes lie between them):
+
+| Measured | `5152e847` | `3140f04e`, with the rows on eviction and checkpoints |
+|---|---|---|
+| Until empty; after the last switch | 162 s; 57 s, invalid | 151 s; 1.4 s, valid |
+| Writes; reads for each copy and member, with the clients' | 5.5; 7.3 | 3.6; 8.2 |
+| The source's push p99 during the drain | 3,666 ms | 154 ms |
+
+The price is a longer log, and so a longer redo after a crash: with 200,000 resources it reached 1 GB, and 27,000 repositories were dirty.
+
+The last row, with changes to the scheduler, took a source member from 324 to 252 system calls for each copy, and a destination member from 209 to 186 (one run each). Its gain in CPU time is within the noise.
 
 ## Not built
 
@@ -72,3 +83,6 @@ On slow disks it still trailed by 57 s (`5152e847`, one run), which exposed the 
 
 A disk of 3,000 operations a second allows about 365 copies a second, because of the 8.2 reads. Fewer need a layout with fewer files and directories.
 On fast disks the bound is a source member's 2 to 3 ms of CPU time for each copy, of which `unlink`, `rmdir`, `rename` and the cold reads are half.
+
+Outside a drain, a checkpoint still takes all of a slow disk, at about 15 writes for each replica. Each of a flush's three `syncfs` rounds also writes the metadata in place.
+Untried: spreading every large checkpoint, and a flush with one round. A repository that was never flushed is still written before its check, only to be deleted.

@@ -3,7 +3,7 @@
 ## Problem
 
 In 0.3.0 a source member listed each old copy seven times and scanned its refs three times. The sweep of a tiny repository took 18 ms of CPU time
-(11 on the source's three members), and 37,000 copies went at 220 a second. The aim was 2,000 a second. **It is not reached.**
+(11 on the source's three members), and 37,000 copies went at 220 a second. The aim was 2,000 a second. **It is not reached.** [Later work](reclaim-pipeline.md) found what serialized it.
 
 ## Changes
 

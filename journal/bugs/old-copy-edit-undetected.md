@@ -11,6 +11,7 @@
 | Edit | Cause | Now |
 |---|---|---|
 | Through an open directory, during the unlink | Leases do not apply to directories | The unlink deletes only the files that passed the last check. The others move to `ID-EPOCH.saved-RANDOM`, which every sweep reports |
+| In a second directory of the replica, at its path in `quarantine/` (found later, by moving directories during a drain) | After the failed rename, the member located the replica there, while its store read the refs in `copies/` | The directory in the way of a rename is saved. So is one that reappears in `copies/`, which used to defer the unlink until a restart (`ReplicaUnlinkTest`) |
 | In a volume that its member had never flushed | Redo deleted the files and started again | Redo keeps them, and compares each chunk as after any other crash |
 | Objects in a repository whose first flush a crash interrupted | Redo deleted the files and started again | If it has a loose object or a pack of git, it is first renamed to `ID-EPOCH.saved-RANDOM` |
 | In a repository's `config` | It was not read | A line that no release writes is a difference |

@@ -3,6 +3,7 @@ package dev.mover.faults.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.MoreCollectors;
 import com.google.common.io.MoreFiles;
 import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
@@ -16,6 +17,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -93,6 +95,33 @@ final class ReplicaUnlinkTest extends RecoveryTestBase {
       assertThat(discardOldCopy(movePath)).isEqualTo(200);
     }
     assertThat(replica).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void secondDirectoryOfAReplicaIsSaved(boolean followsQuarantine) throws IOException {
+    TestResource repository = createResource(Kind.REPOSITORY, source, 4096);
+    Path replica = locateReplica(repository, source.awaitFollower());
+    String movePath = moveResource(repository);
+
+    if (followsQuarantine) {
+      CompletableFuture<JsonNode> sweep = sweepUntilReported();
+      copyWithForeignWrite(repository, getQuarantinePath(replica), replica);
+      source.clearFailpoint(RECLAIM_FAILPOINT);
+      var _ = sweep.join();
+    } else {
+      copyWithForeignWrite(repository, replica, getQuarantinePath(replica));
+    }
+
+    sweepOldCopy(movePath, "COMPLETED");
+    Path saved =
+        MoreFiles.listFiles(DurableFiles.getParent(replica)).stream()
+            .filter(entry -> entry.toString().startsWith(replica + ".saved-"))
+            .collect(MoreCollectors.onlyElement());
+    assertThat(repository.hasForeignWrite(saved)).isTrue();
+    assertThat(gateway.postJson("/sweeps", Map.of()).get("unexplained").toString())
+        .contains(saved.toString());
+    DurableFiles.deleteRecursively(saved);
   }
 
   @Test
@@ -297,6 +326,16 @@ final class ReplicaUnlinkTest extends RecoveryTestBase {
         CompletableFuture.supplyAsync(() -> gateway.postJson("/sweeps", Map.of()));
     awaitFailpoint(leaderId, RECLAIM_FAILPOINT);
     return sweep;
+  }
+
+  private static void copyWithForeignWrite(TestResource resource, Path replica, Path target)
+      throws IOException {
+    try (Stream<Path> paths = Files.walk(replica)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(replica.relativize(path)));
+      }
+    }
+    resource.addForeignWrite(target);
   }
 
   /** A pack shares its inode with its payload, whose unlink sets the pack's change time. */

@@ -121,14 +121,37 @@ public final class ReplicaLayout {
     return isQuarantined(id) || !DurableFiles.isAbsent(locateReplica(id));
   }
 
-  /** Renames the directory {@code path} of a replica to the expected path of {@code record}. */
+  /**
+   * Renames the directory {@code path} of a replica to the expected path of {@code record}. If both
+   * exist, another program has created one, which no check covers and which is therefore saved.
+   */
   void moveReplica(Path path, CopyRecord record) throws IOException {
-    if (record.getState() == CopyState.QUARANTINED) {
-      quarantinedIds.add(record.getId());
+    Path target = getExpectedPath(record);
+    try {
+      renameReplica(record.getId(), path, target);
+    } catch (IOException e) {
+      if (DurableFiles.isAbsent(path) || DurableFiles.isAbsent(target)) {
+        throw e;
+      }
+      if (record.getState() == CopyState.DELETED) {
+        SavedReplicas.saveRemainder(path, copiesDirectory);
+      } else {
+        SavedReplicas.saveRemainder(target, copiesDirectory);
+        renameReplica(record.getId(), path, target);
+      }
     }
-    Files.move(path, getExpectedPath(record), StandardCopyOption.ATOMIC_MOVE);
-    if (record.getState() != CopyState.QUARANTINED) {
-      quarantinedIds.remove(record.getId());
+  }
+
+  /** Keeps {@link #locateReplica} at the directory that the store uses, also after a failure. */
+  private void renameReplica(CopyId id, Path path, Path target) throws IOException {
+    quarantinedIds.add(id);
+    Path location = path;
+    try {
+      location = Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      if (!location.startsWith(quarantineDirectory)) {
+        quarantinedIds.remove(id);
+      }
     }
   }
 

@@ -32,15 +32,12 @@ public final class SavedReplicas {
     logResult(directory, target, reason);
   }
 
-  /** Durably moves what the unlink of a replica has left of it into {@code parentDirectory}. */
+  /** Durably moves another program's files in {@code directory} into {@code parentDirectory}. */
   public static void saveRemainder(Path directory, Path parentDirectory) throws IOException {
     Path target = createTargetPath(parentDirectory.resolve(directory.getFileName()));
     Files.move(directory, target, StandardCopyOption.ATOMIC_MOVE);
     DurableFiles.sync(List.of(parentDirectory, DurableFiles.getParent(directory)));
-    LOG.warn(
-        "Saved the files that another program wrote during the unlink of {} as {}",
-        directory,
-        target);
+    LOG.warn("Saved the files that another program wrote in {} as {}", directory, target);
   }
 
   /**

@@ -65,7 +65,7 @@ Among equal machines, placement can shield a busy repository from incoming moves
 
 ## Relocation
 
-After 5 s, a move is aborted and repeated elsewhere if it would need twice as long as both that repetition and the rest of the drain. A resource is relocated once, repeated bytes stay under a tenth of the drain's,
+After 5 s, a move is aborted and repeated elsewhere if it would need twice as long as both that repetition and the rest of the drain. A resource is relocated once, the bytes reported at these decisions stay under a tenth of the drain's,
 and nothing is relocated while the source is busy or the operator limits the bandwidth. The directory counts no attempt.
 Copying to two destinations at once would lose no time, but a copy has one pin and a resource one open move.
 
@@ -77,3 +77,28 @@ Only the changes and `Seal` delay writers.
 
 **Not built:** sending those three on the bulk streams, which would save 75–300 ms of each move at 25 ms and nothing of a drain that has other moves to run;
 and relaying more than 16,384 refs, sums and last deltas, for the reasons in [bulk streams](bulk-streams.md#round-trips).
+
+## Measurements
+
+`bench/fleet/one-host.sh --case X-short` at `048e18ad`, 1 GiB in 102 resources, on an otherwise idle virtual machine with 32 cores. Each row is one measured run; all were valid.
+No earlier version ran beside them, and **no change was timed by itself.** The nodes had just started, and used about 100 CPU s/GiB.
+
+| Case | Last switch, s | Empty, s | Sent per byte, with the clients' | Moves to `ns-2`, `ns-3`, `ns-4` | Relocations |
+|---|---|---|---|---|---|
+| `uncapped` | 14.1 | 14.7 | 1.22 | 42, 39, 22 | 1 |
+| `distant` | 14.7 | 15.9 | 1.15 | 37, 35, 30 | 0 |
+| `distant` | 11.9 | 13.4 | 1.14 | 28, 26, 48 | 0 |
+| `slow-member`, in `ns-2` | 14.3 | 14.4 | 1.43 | 15, 39, 54 | 6 |
+| `slow-member` | 14.0 | **47.4** | 1.22 | 17, 42, 45 | 2 |
+| `slow-links` | 24.6 | 25.4 | 1.26 | 44, 29, 29 | 0 |
+
+At full size, on 72 machines at `7e29e025` (one invalid run), half of the moves of 1–64 MiB had switched after 20 s, against 56 s at `7b18fc8f`, and the last from 64 MiB after 43 s, against 62 s. Those versions differ in much else.
+
+## What remains
+
+- **A slow member can still delay the end.** The largest move began after 0.4 s, went to its namespace, and was deleted 34 s after its switch. A move reports its fastest member, so it was not relocated.
+  It should report its slowest one, and the first large moves should wait for the first verifications.
+- **Relocation costs bytes, and fired without a slow machine.** Rates during the nodes' compilation are poor evidence, and a move sends more until its abort. Three runs were above the bound of 1.15 with relocations, and one without.
+  The estimate of the rest of a drain also ignores its small moves. Whether any of these relocations shortened its drain is unknown.
+- **`slow-links-short` reached 57% of the links.** Its largest move still ran throughout, and ended 7.5 s after 90% of the others. The 79% behind 400 Mbit/s on separate machines predates these changes.
+- A source reads 1.6–2.1 bytes per byte under traffic, because each member rereads every volume that has no stamp.

@@ -173,6 +173,34 @@ Eight hosts made a flight recording.
 | Each source; each destination | 3.1 of 8 cores and 58 MiB/s sent; 1.0 of 3 cores |
 | What moves waited for | The source leader's queue for processor time: 2,820 thread-seconds, against 62 for its disk, while 30% of its host was idle. The followers' queues were empty |
 
+### 200,000 resources at `3140f04e`
+
+202,001 resources with 2.7 GiB left in **492 s**, valid, with 4% stolen and no rise of any p99 (whose values before the drain were high: 231 ms for the source's pushes). Each cost 31.6 ms of CPU time.
+The rate rose from 220 a second in the first minute to 640 in the last. The source's leader used 2.9 of 6 cores, while its background work waited for processor time 30–70% of the time.
+
+### At `5d0b5a7d`, where followers send the batches
+
+These ran at once, on machines that lost three times as much processor time as the ones above. So they neither show nor exclude a regression since `3140f04e`.
+
+| Case | Until empty; the limit | The source's push p99; volume write p99; others' push p99, ms | Stolen | Verdict |
+|---|---|---|---|---|
+| `full-size` | **64.3**; 7.8 s | 15,417 → 4,338; 842 → 884; 22,200 → 5,394 | 11% | Invalid |
+| `small-resources` | 185.5; 118 s | 173 → 401; 84 → 731; 60 → 432 | 15% | Valid |
+| `busy-volumes` | 75.5; 34.8 s | 141 → 390; **171 → 13,173**; 80 → 508 | 15% | Invalid |
+| `fleet` behind 400 Mbit/s | 137.2; 88.0 s. **59.6% of the links**, 1.14 sent per byte | 222 → 434; 134 → 561; 188 → 677 | 23% | Valid |
+| `uncapped` | Its import failed | | | |
+
+- **At full size, the first of three clients was overloaded before the drain.** It had all 19,678 late pushes of that time, and 16,118 of the 16,121 during the drain. The others' p99 went from about 200 to 630 ms.
+  It used 4.5 cores against their 1.1 and 1.6. It lost 29% of its processor time, but another lost 48% and kept up, so the cause is not established.
+- Half / 90% / all of the moves had switched after 47 / 59 / 64 s, and been deleted after 48 / 60 / 64 s. Those from 64 MiB had switched after 22 / 29 / 36 s.
+  Until 90%, a source used 2.5 of 8 cores and sent 83 MiB/s, with its disk busy 53% of the time. A destination used 1.3 of 3 cores, 0.4 of them to compile, and had a thread waiting for a processor 47% of the time.
+  The last moves were tiny, and had been queued for 64 s. **So the small moves are the limit:** half of them take the first 47 s, beside the large ones, and the rest run at about 1,050 a second.
+- **The volume stalls in `busy-volumes` were not examined.** The same case was valid at `3140f04e`.
+- **The import** failed with one push that timed out 12 s after the source's second change of leader within 25 s. One member had lost more processor time than it used.
+
+What stands in the way, in order: the rate of small moves while large ones run; the cold destinations' compilation; the rereading of volumes without a stamp; and the clients' p99, which no case keeps within 1.25 times plus 10 ms
+unless it was high before. The next comparison should alternate `ff5981f7` and the current commit on the same machines, for `slow-disk`, `busy-volumes` and the 400 Mbit/s links.
+
 ## Mistakes in the benchmark
 
 - The first `busy-volumes` run gave the busy repository its full 100 clones a second. They take 30 MiB/s, and the leader had the link of 0.5 Gbit/s, so volume writes took 13 s before the drain. Cases with slow links now use a fifth.

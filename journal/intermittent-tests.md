@@ -30,3 +30,9 @@ Each failure of a CI run, or race found by reading, with its cause and its fix.
 | `RenameAcceptanceTest` | An export took a directory rebuild for a recovery | In the gateway |
 | `RepairSpaceTest.repairWaitsUntilTheDataThatItSavesFits`, with a deleted state file | [The member freed spare log segments](bugs/repair-space-test-race.md) after the test had filled its disk, so the data did fit | The test gives the member a new log first |
 | `DiskSpaceLimitTest.volumeServesACommittedWriteThatNoMemberCanApply`, failed a full run, and 1 of 40 repetitions at a load average of 100 | The test filled three disks at once while a write waited to be proposed. The leader measured its full disk first and handed over, as it should. Its successor, by then full too, refused the write with ENOSPC, and a read showed that it was not applied | The test fills each follower and waits for its measurement before it fills the leader. Its assertions are unchanged. It then passed 100 of 100 repetitions; with the leader first, it fails 2 of 2 with that error |
+
+## Open: a move onto a full member switches
+
+`DiskFailureTest.fileSystemThatFillsDuringCopyAbortsMove` failed for a volume in one of two full test runs (`97ae66ca`; it passed at `3140f04e`). The move was SWITCHED, where the test expects ABORTED.
+It paused 558 ms after its start, so `BulkCopyAttempt` did not give the full follower its 2 s. By reading, it took that member for slow, and ended after 50 ms, before the member reported its lack of space.
+Which of `MemberLags` and `LateRelay` said so is unknown. Two members hold the copy, and the old copy is kept until the third does. The failure is neither forced in a test nor fixed.

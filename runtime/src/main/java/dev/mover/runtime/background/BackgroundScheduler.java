@@ -394,11 +394,17 @@ public final class BackgroundScheduler {
                 / MAX_OPERATION_BYTES;
     runQueueDelay.sampleCurrentThread(System.nanoTime());
     workRate.awaitAdmission(WorkRateQueue.createCharge(work), priority);
-    awaitProcessor(
-        work.isMetadata()
-            ? METADATA_CPU_NANOS
-            : TRANSFER_CPU_NANOS + TRANSFER_CPU_NANOS_PER_BYTE * work.amount(),
-        basePriority);
+    if (workRate.hasLimit()) {
+      // The clients' commits show directly whether the processors are short. This call only ends
+      // the intervals of the run queue's delay, which the uplink needs.
+      var _ = processors.getStatus();
+    } else {
+      awaitProcessor(
+          work.isMetadata()
+              ? METADATA_CPU_NANOS
+              : TRANSFER_CPU_NANOS + TRANSFER_CPU_NANOS_PER_BYTE * work.amount(),
+          basePriority);
+    }
     queue.awaitAdmission(work, priority);
   }
 

@@ -66,7 +66,7 @@ public final class WorkRateQueue extends AdmissionQueue {
     return Math.min(waitNanos, expiryNanos - updateNanos);
   }
 
-  private boolean hasLimit() {
+  synchronized boolean hasLimit() {
     return expiryNanos - updateNanos > 0;
   }
 }

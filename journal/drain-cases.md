@@ -9,6 +9,9 @@ One host has one disk and one set of processors, and the [first table](drain-tim
 2. What bounds the same cases, and the full-size one, after each large change? (17 and 72 machines)
 3. Is the missed guard of the 400 Mbit/s links a regression, or an effect of the machines? (0.3.0 and `ff5981f7` on the same 16 machines)
 4. Do the hard cases that have never run on separate machines work at all: a full source, 200,000 resources, silent failures during a drain? (16 machines each)
+5. At full size, what holds the small moves while large ones run, and why was one client overloaded? With 59 destinations, how far is `uncapped` from the links and from rsync? (72 machines, with flight recordings)
+6. Did the followers' batches make `busy-volumes`, `slow-disk` or the 400 Mbit/s links worse, and do the later changes to cutover, volume writes and the bulk path help? (two builds on the same 16 machines)
+7. Do four drains at once take as long as one? (a machine for each of 12 source members)
 
 ## The machines
 

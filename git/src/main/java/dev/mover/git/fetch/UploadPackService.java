@@ -3,8 +3,11 @@ package dev.mover.git.fetch;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
+import dev.mover.git.lfs.LfsCatalog;
+import dev.mover.git.lfs.LfsResponder;
 import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.WorkingMemory;
+import dev.mover.git.proto.LfsQuery;
 import dev.mover.git.proto.MetadataQuery;
 import dev.mover.git.proto.ReadHeader;
 import dev.mover.git.refs.RefState;
@@ -35,13 +38,19 @@ public final class UploadPackService {
 
   private final ObjectReader reader;
   private final ReachabilitySource reachability;
+  private final LfsCatalog lfsCatalog;
   private final PeerContinuation peers;
 
   /** A request cannot be read twice, so the gateway replays one for which this cannot grow. */
   private final WorkingMemory requestMemory;
 
   public UploadPackService(
-      RefState state, ObjectReader reader, ReachabilitySource reachability, ReadFallback fallback) {
+      RefState state,
+      ObjectReader reader,
+      ReachabilitySource reachability,
+      LfsCatalog lfsCatalog,
+      ReadFallback fallback) {
+    this.lfsCatalog = lfsCatalog;
     this.reachability = reachability;
     this.state = state;
     this.reader = reader;
@@ -78,6 +87,10 @@ public final class UploadPackService {
       case READ_METADATA ->
           new MetadataResponder(state, reader, header.getShowsHiddenRefs())
               .sendResponse(MetadataQuery.parseFrom(input), response);
+      case READ_LFS ->
+          new LfsResponder(
+                  lfsCatalog, state.lfsIndex().parseHead(), state.policy().isReadOnly(), reader)
+              .sendResponse(LfsQuery.parseFrom(input), response);
       case OPERATION_UNSPECIFIED, UNRECOGNIZED ->
           throw new InvalidRequestException("unknown read operation " + header.getOperationValue());
     }

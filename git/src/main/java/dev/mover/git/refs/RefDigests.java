@@ -10,7 +10,7 @@ import java.util.Arrays;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 
-/** The elements of a repository's {@link Digest}: each ref, HEAD, the reflog and the policy. */
+/** The elements of a repository's {@link Digest}: each ref, HEAD and the metadata. */
 public final class RefDigests {
   private static final ThreadLocal<MessageDigest> SHA_256 =
       ThreadLocal.withInitial(RefDigests::createSha256);

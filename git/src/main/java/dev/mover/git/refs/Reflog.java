@@ -3,11 +3,11 @@ package dev.mover.git.refs;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.mover.git.pack.object.GitObject;
 import dev.mover.git.proto.ReflogRecord;
 import dev.mover.git.proto.ReflogSegment;
 import dev.mover.protocol.Digest;
 import java.io.IOException;
-import java.security.MessageDigest;
 import java.util.List;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
@@ -91,9 +91,7 @@ public final class Reflog {
   }
 
   static ObjectId hashBlob(byte[] content) {
-    MessageDigest hasher = Constants.newMessageDigest();
-    hasher.update(Constants.encodeASCII("blob " + content.length + '\0'));
-    return ObjectId.fromRaw(hasher.digest(content));
+    return new GitObject(Constants.OBJ_BLOB, content).computeId();
   }
 
   static long computeEndPosition(ReflogSegment segment) {

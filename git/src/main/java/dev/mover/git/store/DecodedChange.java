@@ -103,10 +103,11 @@ final class DecodedChange {
         : state;
   }
 
-  /** Returns {@code state} with the change's policy and reflog, whose blobs go to {@code packs}. */
+  /** Returns {@code state} with the change's metadata, whose git objects go to {@code packs}. */
   RefState applyMetadata(RefState state, List<RefUpdate> updates, List<Pack> packs)
       throws IOException {
-    Reflog.BlobWriter blobs = (id, content) -> packs.add(createBlobPack(id, content));
+    Reflog.BlobWriter blobs =
+        (id, content) -> packs.add(createPack(id, new GitObject(OBJ_BLOB, content)));
     Reflog reflog = state.reflog();
     for (ReflogRecord record : body.getRestoredRecordsList()) {
       reflog =
@@ -117,6 +118,14 @@ final class DecodedChange {
       reflog = reflog.withRecord(setVersion(body.getReflogRecord()), updates, blobs);
     }
     RefState next = state.withReflog(reflog);
+    if (body.hasLfsObject()) {
+      next =
+          next.withLfsIndex(
+              state
+                  .lfsIndex()
+                  .withObject(
+                      body.getLfsObject(), (id, object) -> packs.add(createPack(id, object))));
+    }
     return body.hasPolicy() ? next.withPolicy(RepositoryPolicy.fromBytes(body.getPolicy())) : next;
   }
 
@@ -124,11 +133,11 @@ final class DecodedChange {
     return record.toBuilder().setVersion(change.getReceipt().getVersion()).build();
   }
 
-  private static Pack createBlobPack(ObjectId id, byte[] content) throws IOException {
-    ByteArrayOutputStream data = new ByteArrayOutputStream(content.length);
+  private static Pack createPack(ObjectId id, GitObject object) throws IOException {
+    ByteArrayOutputStream data = new ByteArrayOutputStream(object.content().length);
     try (PackEncoder encoder = new PackEncoder(data, 0)) {
       encoder.write(PackEncoder.encodePackHeader(1));
-      encoder.writeWholeObject(new GitObject(OBJ_BLOB, content));
+      encoder.writeWholeObject(object);
     }
     data.write(Constants.newMessageDigest().digest(data.toByteArray()));
 

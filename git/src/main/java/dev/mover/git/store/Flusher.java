@@ -1,6 +1,5 @@
 package dev.mover.git.store;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
@@ -9,7 +8,6 @@ import dev.mover.git.pack.verify.ConnectivityCheck;
 import dev.mover.git.pack.write.PackMerger;
 import dev.mover.git.proto.PackRecord;
 import dev.mover.git.refs.PackedRefsPager;
-import dev.mover.git.refs.Ref;
 import dev.mover.git.refs.RefPager;
 import dev.mover.git.refs.RefTable;
 import dev.mover.git.refs.RefUpdate;
@@ -32,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
+import org.eclipse.jgit.lib.ObjectId;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -315,9 +314,9 @@ final class Flusher {
 
   private static boolean hasAllTips(AppliedState.View view) throws IOException {
     ProcessorMeter meter = BackgroundScheduler.PROCESS.createProcessorMeter();
-    for (Ref ref : view.state().refState().refs()) {
+    for (ObjectId root : view.state().listRoots()) {
       meter.awaitSliceIfDue();
-      if (view.reader().findObject(ref.getId()) == null) {
+      if (view.reader().findObject(root) == null) {
         return false;
       }
     }
@@ -337,7 +336,7 @@ final class Flusher {
               List.of(),
               account.budget(),
               sizeBytes -> releaseIfBlocking(share, sizeBytes))
-          .checkRoots(Iterables.transform(state.refState().refs(), Ref::getId));
+          .checkRoots(state.listRoots());
       state.verifyReflog(allPacks);
       return state.versionedDigest().version();
     } catch (UncheckedIOException e) {

@@ -6,6 +6,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.mover.git.fetch.UploadPackService;
+import dev.mover.git.lfs.LfsCatalog;
 import dev.mover.git.proto.Manifest;
 import dev.mover.git.refs.Ref;
 import dev.mover.protocol.Change;
@@ -55,6 +56,7 @@ final class GitCopyStore implements CopyStore {
   private final AppliedState applied;
   private final Flusher flusher;
   private final ReachabilityStore reachability;
+  private final LfsCatalog lfsCatalog = new LfsCatalog();
 
   /**
    * How the ref files differed from the flushed digest at open, or null. Such a replica follows the
@@ -92,6 +94,8 @@ final class GitCopyStore implements CopyStore {
     RepositoryState state = applied.getState();
     return OVERHEAD_BYTES
         + reachability.getHeapBytes()
+        + lfsCatalog.getHeapBytes()
+        + state.refState().lfsIndex().toBytes().size()
         + state.refState().refs().getHeapBytes()
         + state.refState().reflog().toBytes().size()
         + state.packs().stream().mapToLong(pack -> pack.pack().getHeapBytes()).sum();
@@ -127,7 +131,8 @@ final class GitCopyStore implements CopyStore {
   public PreparedWrite prepareWrite(
       InputStream body, PayloadFiles payloads, ProgressListener listener) throws IOException {
     try (AppliedState.View view = openView()) {
-      return RepositoryWrite.receive(new BufferedInputStream(body, 512), view, payloads, listener);
+      return RepositoryWrite.receive(
+          new BufferedInputStream(body, 512), view, lfsCatalog, payloads, listener);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
@@ -151,7 +156,8 @@ final class GitCopyStore implements CopyStore {
   public void read(InputStream request, OutputStream response, ReadFallback fallback)
       throws IOException {
     try (AppliedState.View view = openView()) {
-      new UploadPackService(view.state().refState(), view.reader(), reachability, fallback)
+      new UploadPackService(
+              view.state().refState(), view.reader(), reachability, lfsCatalog, fallback)
           .serveRead(request, response);
     } catch (UncheckedIOException e) {
       throw e.getCause();

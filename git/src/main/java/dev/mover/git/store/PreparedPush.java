@@ -6,7 +6,6 @@ import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.receive.ObjectRules;
 import dev.mover.git.pack.receive.PackReceiver;
 import dev.mover.git.pack.receive.ReceivedPack;
-import dev.mover.git.proto.FileChecksums;
 import dev.mover.git.proto.RepositoryChange;
 import dev.mover.git.proto.WriteHeader;
 import dev.mover.git.refs.RefNames;
@@ -16,7 +15,6 @@ import dev.mover.git.refs.RefUpdate;
 import dev.mover.git.refs.RepositoryPolicy;
 import dev.mover.git.wire.PushRequest;
 import dev.mover.protocol.Payload;
-import dev.mover.runtime.RandomIds;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.RetryableException;
@@ -128,7 +126,7 @@ final class PreparedPush implements RepositoryOperation {
     validateUpdates(updates, receiver);
     check.checkAncestry(receiver, pack, repository);
     if (!check.isRefused()) {
-      addPack(pack);
+      payloads.addAll(ChangePacks.addPack(pack, template, files));
     }
   }
 
@@ -245,26 +243,6 @@ final class PreparedPush implements RepositoryOperation {
             rejections.computeIfAbsent(problem, _ -> new BitSet()).set(index);
           }
         });
-  }
-
-  private void addPack(ReceivedPack pack) throws IOException {
-    switch (pack) {
-      case ReceivedPack.NoObjects _ -> {}
-      case ReceivedPack.InMemory(ByteString data, ByteString compactIndex) ->
-          template.setPack(data).setCompactIndex(compactIndex);
-      case ReceivedPack.InFiles(Path data, Path gitIndex, int objectCount) -> {
-        // Reading the files after their fsync detects a failed writeback that Linux has forgotten.
-        template.setPackPayload(addPayload(data));
-        FileChecksums dataChecksums =
-            ChunkChecksums.computeForFile(files.getPath(payloads.getLast()));
-        template.setIndexPayload(addPayload(gitIndex));
-        FileChecksums indexChecksums =
-            ChunkChecksums.computeForFile(files.getPath(payloads.getLast()));
-        template.setPayloadPack(
-            StoredPack.createRecord(
-                RandomIds.generateId(), objectCount, dataChecksums, indexChecksums));
-      }
-    }
   }
 
   private String addPayload(Path file) throws IOException {

@@ -14,6 +14,7 @@ sealed interface RepositoryOperation
     permits PreparedPush,
         PreparedImport,
         PreparedHeadUpdate,
+        PreparedLfsUpload,
         PreparedPolicyUpdate,
         PreparedReflogRestore {
   /**
@@ -21,7 +22,7 @@ sealed interface RepositoryOperation
    *
    * @param change has no field if the operation changes nothing
    * @param outcome empty, or a {@link PushOutcome} with rejections
-   * @param refState the state once {@code change} is applied, apart from its reflog
+   * @param refState the state once {@code change} is applied, apart from its reflog and LFS index
    * @param updates the ref updates in {@code change}
    * @param warning empty, or a finding in the objects of an import
    */

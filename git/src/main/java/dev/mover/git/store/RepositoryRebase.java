@@ -69,7 +69,7 @@ final class RepositoryRebase {
     new ConnectivityCheck(
             Lists.transform(state.packs(), StoredPack::pack),
             Lists.transform(state.packs().subList(0, basePacks.size()), StoredPack::pack))
-        .checkRoots(Iterables.transform(state.refState().refs(), Ref::getId));
+        .checkRoots(state.listRoots());
     state.verifyReflog(Lists.transform(state.packs(), StoredPack::pack));
     base.deleteMetadata();
     base.initialize(state, /* verifyRefs= */ true);

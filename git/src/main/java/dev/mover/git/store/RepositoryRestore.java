@@ -1,6 +1,5 @@
 package dev.mover.git.store;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
@@ -273,7 +272,7 @@ final class RepositoryRestore {
     new ConnectivityCheck(
             Lists.transform(state.packs(), pack -> inlinePacks.getOrDefault(pack, pack.pack())),
             List.of())
-        .checkRoots(Iterables.transform(state.refState().refs(), Ref::getId));
+        .checkRoots(state.listRoots());
     state.verifyReflog(Lists.transform(state.packs(), StoredPack::pack));
   }
 

@@ -3,6 +3,7 @@ package dev.mover.git.store;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Preconditions;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.mover.git.pack.MemoryPacks;
@@ -11,6 +12,8 @@ import dev.mover.git.pack.Pack;
 import dev.mover.git.proto.Head;
 import dev.mover.git.proto.Manifest;
 import dev.mover.git.proto.RepositoryChangeOrBuilder;
+import dev.mover.git.refs.LfsIndex;
+import dev.mover.git.refs.Ref;
 import dev.mover.git.refs.RefDigests;
 import dev.mover.git.refs.RefState;
 import dev.mover.git.refs.RefTable;
@@ -25,6 +28,7 @@ import dev.mover.storage.spi.VersionedDigest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.eclipse.jgit.lib.ObjectId;
 
 /**
  * A repository at one version. Immutable, so a reader needs no lock.
@@ -44,7 +48,7 @@ record RepositoryState(
   static final long PROVEN = -1;
   private static final int FORMAT_VERSION = 1;
 
-  /** Has a reflog or a policy. Version 0.3.0 refuses it, instead of dropping them. */
+  /** Has a reflog, a policy or LFS objects. Version 0.3.0 refuses it, instead of dropping them. */
   private static final int METADATA_FORMAT_VERSION = 2;
 
   static final RepositoryState EMPTY =
@@ -77,15 +81,19 @@ record RepositoryState(
         .minus(decodeMetadata(manifest).getMetadataDigest());
   }
 
-  /** Returns a state that has only the policy and the reflog of {@code manifest}. */
+  /** Returns a state that has only the policy, the reflog and the LFS index of {@code manifest}. */
   static RefState decodeMetadata(Manifest manifest) {
     return RefState.EMPTY
         .withPolicy(RepositoryPolicy.fromBytes(manifest.getPolicy()))
-        .withReflog(Reflog.fromBytes(manifest.getReflog()));
+        .withReflog(Reflog.fromBytes(manifest.getReflog()))
+        .withLfsIndex(LfsIndex.fromBytes(manifest.getLfsIndex()));
   }
 
   static boolean hasMetadata(RepositoryChangeOrBuilder change) {
-    return change.hasReflogRecord() || change.hasPolicy() || change.getRestoredRecordsCount() > 0;
+    return change.hasReflogRecord()
+        || change.hasPolicy()
+        || change.hasLfsObject()
+        || change.getRestoredRecordsCount() > 0;
   }
 
   static int selectFormatVersion(boolean hasMetadata) {
@@ -118,6 +126,7 @@ record RepositoryState(
                 selectFormatVersion(!refState.getMetadataDigest().equals(Digest.EMPTY)))
             .setReflog(refState.reflog().toBytes())
             .setPolicy(refState.policy().toBytes())
+            .setLfsIndex(refState.lfsIndex().toBytes())
             .setVersion(versionedDigest.version())
             .setDigest(versionedDigest.digest().toBytes())
             .setHead(encodeHead(refState))
@@ -129,6 +138,12 @@ record RepositoryState(
             .setConnectivityProof(ConnectivityProof.hashManifest(manifest))
             .build()
         : manifest;
+  }
+
+  /** Returns the tip of each ref, and the roots of the LFS index. */
+  Iterable<ObjectId> listRoots() throws IOException {
+    return Iterables.concat(
+        Iterables.transform(refState.refs(), Ref::getId), refState.lfsIndex().listRoots());
   }
 
   /** Throws unless {@code allPacks} hold every blob of the reflog, which no ref reaches. */

@@ -1,6 +1,7 @@
 package dev.mover.git.store;
 
 import com.google.protobuf.ByteString;
+import dev.mover.git.lfs.LfsCatalog;
 import dev.mover.git.proto.Author;
 import dev.mover.git.proto.PushOutcome;
 import dev.mover.git.proto.ReflogRecord;
@@ -53,7 +54,11 @@ final class RepositoryWrite implements PreparedWrite {
 
   /** Reads a write to its end, and does the validation that needs no lock. */
   static RepositoryWrite receive(
-      InputStream input, AppliedState.View view, PayloadFiles payloads, ProgressListener listener)
+      InputStream input,
+      AppliedState.View view,
+      LfsCatalog lfsCatalog,
+      PayloadFiles payloads,
+      ProgressListener listener)
       throws IOException {
     WriteHeader header = GitRequests.parseHeader(input, WriteHeader.parser());
     view.reader().setProgressListener(listener);
@@ -65,6 +70,7 @@ final class RepositoryWrite implements PreparedWrite {
           case HEAD_TARGET -> PreparedHeadUpdate.parse(header, view.state().refState());
           case POLICY_UPDATE -> PreparedPolicyUpdate.parse(header.getPolicyUpdate());
           case REFLOG_RESTORE -> PreparedReflogRestore.parse(header.getReflogRestore());
+          case LFS_UPLOAD -> PreparedLfsUpload.receive(header, input, view, lfsCatalog, payloads);
           case OPERATION_NOT_SET -> throw new InvalidRequestException("unknown write operation");
         };
     ClientChanges clientChanges = null;

@@ -10,6 +10,9 @@ import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.mover.git.proto.Author;
 import dev.mover.git.proto.ImportHeader;
+import dev.mover.git.proto.LfsObject;
+import dev.mover.git.proto.LfsQuery;
+import dev.mover.git.proto.LfsResponse;
 import dev.mover.git.proto.MetadataQuery;
 import dev.mover.git.proto.PolicyUpdate;
 import dev.mover.git.proto.ReadHeader;
@@ -29,8 +32,8 @@ public final class GitRequests {
   private static final int MAX_HEADER_BYTES = 4 << 20;
 
   /**
-   * If ls-refs has this prefix, it also lists this name, with a hash of the policy and the reflog
-   * as the value. Git never sends it, because no ref name has a colon.
+   * If ls-refs has this prefix, it also lists this name, with a hash of the policy, the reflog and
+   * the LFS index as the value. Git never sends it, because no ref name has a colon.
    */
   public static final String METADATA_PSEUDO_REF = "mover:metadata";
 
@@ -84,6 +87,21 @@ public final class GitRequests {
     return createHeader(ReadHeader.Operation.READ_METADATA, 0, showsHiddenRefs)
             .concat(query.toByteString())
         ::writeTo;
+  }
+
+  /** Returns a read whose response is a delimited {@link LfsResponse}, and then any content. */
+  public static ByteString encodeLfsQuery(LfsQuery query) {
+    return createHeader(ReadHeader.Operation.READ_LFS, 0, /* showsHiddenRefs= */ false)
+        .concat(query.toByteString());
+  }
+
+  /** Returns a write whose outcome is empty, or a {@link PushOutcome} with the reason. */
+  public static RequestBody encodeLfsUpload(Author author, LfsObject object, RequestBody content) {
+    return output -> {
+      encodeDelimited(WriteHeader.newBuilder().setAuthor(author).setLfsUpload(object).build())
+          .writeTo(output);
+      content.writeTo(output);
+    };
   }
 
   /**

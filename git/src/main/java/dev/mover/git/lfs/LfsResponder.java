@@ -1,0 +1,106 @@
+package dev.mover.git.lfs;
+
+import static dev.mover.git.lfs.LfsChunks.CHUNK_BYTES;
+import static dev.mover.git.lfs.LfsChunks.PREFIX_BYTES;
+
+import com.google.protobuf.ByteString;
+import dev.mover.git.pack.ObjectReader;
+import dev.mover.git.proto.LfsIndexHead;
+import dev.mover.git.proto.LfsObject;
+import dev.mover.git.proto.LfsQuery;
+import dev.mover.git.proto.LfsResponse;
+import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.InvalidRequestException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.eclipse.jgit.lib.ObjectId;
+
+/** Answers an {@link LfsQuery} from one state of a repository. */
+public record LfsResponder(
+    LfsCatalog catalog, LfsIndexHead index, boolean isReadOnly, ObjectReader reader) {
+  /** Bounds the chunk ids that a response holds for a slow client. */
+  public static final int MAX_RANGE_BYTES = 128 << 20;
+
+  private static final int SEGMENTS_PER_PAGE = 64;
+
+  public void sendResponse(LfsQuery query, OutputStream output) throws IOException {
+    LfsResponse.Builder response = LfsResponse.newBuilder().setIsReadOnly(isReadOnly);
+    if (query.hasFirstSegment()) {
+      addPage(query.getFirstSegment(), response);
+    }
+    for (ByteString oid : query.getOidsList()) {
+      if (oid.size() != LfsOids.OID_BYTES) {
+        throw new InvalidRequestException("an LFS oid has " + oid.size() + " bytes");
+      }
+      catalog.findObject(index, oid, reader).ifPresent(response::addObjects);
+    }
+    if (query.hasRange() && response.getObjectsCount() == 1) {
+      sendContent(response.build(), query.getRange(), output);
+    } else {
+      reader.beginResponse();
+      response.build().writeDelimitedTo(output);
+    }
+  }
+
+  private void addPage(int firstSegment, LfsResponse.Builder response) throws IOException {
+    int start = Math.clamp(firstSegment, 0, index.getSegmentCount());
+    int end = Math.min(start + SEGMENTS_PER_PAGE, index.getSegmentCount());
+    for (int segmentIndex = start; segmentIndex < end; segmentIndex++) {
+      response.addAllObjects(catalog.readSegment(index, segmentIndex, reader));
+    }
+    if (end < index.getSegmentCount()) {
+      response.setNextSegment(end);
+    } else {
+      response.addAllObjects(index.getNewestObjectsList());
+    }
+  }
+
+  /** Sends no byte of a chunk that has not passed its checksums. */
+  private void sendContent(LfsResponse response, LfsQuery.Range range, OutputStream output)
+      throws IOException {
+    LfsObject object = response.getObjects(0);
+    long position = Math.clamp(range.getOffsetBytes(), 0, object.getSizeBytes());
+    long end =
+        Math.min(
+            position + Math.clamp(range.getMaxLengthBytes(), 0, MAX_RANGE_BYTES),
+            object.getSizeBytes());
+    List<ObjectId> chunkIds = position == end ? List.of() : listChunkIds(object, position, end);
+    reader.beginResponse();
+    response.writeDelimitedTo(output);
+    for (ObjectId chunkId : chunkIds) {
+      byte[] blob = readChunk(object, (int) (position / CHUNK_BYTES), chunkId);
+      int start = PREFIX_BYTES + (int) (position % CHUNK_BYTES);
+      int length = (int) Math.min(blob.length - start, end - position);
+      output.write(blob, start, length);
+      position += length;
+    }
+  }
+
+  private List<ObjectId> listChunkIds(LfsObject object, long start, long end) throws IOException {
+    ObjectId contentId = LfsSegments.decodeId(object.getContentId());
+    if (!LfsChunks.hasTree(object)) {
+      return List.of(contentId);
+    }
+    byte[] tree = LfsCatalog.readVerifiedObject(contentId, reader);
+    List<ObjectId> chunkIds = new ArrayList<>();
+    for (long chunk = start / CHUNK_BYTES; chunk < Math.ceilDiv(end, CHUNK_BYTES); chunk++) {
+      chunkIds.add(LfsChunks.getChunkId(tree, (int) chunk));
+    }
+    return chunkIds;
+  }
+
+  private byte[] readChunk(LfsObject object, int chunkIndex, ObjectId id) throws IOException {
+    byte[] blob = reader.readObject(id).content();
+    byte[] prefix = LfsChunks.encodePrefix(object, chunkIndex);
+    if (blob.length != PREFIX_BYTES + LfsChunks.getContentBytes(object, chunkIndex)
+        || !Arrays.equals(blob, 0, PREFIX_BYTES, prefix, 0, PREFIX_BYTES)) {
+      throw new CorruptCopyException(
+          "object %s is not chunk %d of LFS object %s"
+              .formatted(id.name(), chunkIndex, LfsOids.formatOid(object.getOid())));
+    }
+    return blob;
+  }
+}

@@ -31,8 +31,12 @@ Each failure of a CI run, or race found by reading, with its cause and its fix.
 | `RepairSpaceTest.repairWaitsUntilTheDataThatItSavesFits`, with a deleted state file | [The member freed spare log segments](bugs/repair-space-test-race.md) after the test had filled its disk, so the data did fit | The test gives the member a new log first |
 | `DiskSpaceLimitTest.volumeServesACommittedWriteThatNoMemberCanApply`, failed a full run, and 1 of 40 repetitions at a load average of 100 | The test filled three disks at once while a write waited to be proposed. The leader measured its full disk first and handed over, as it should. Its successor, by then full too, refused the write with ENOSPC, and a read showed that it was not applied | The test fills each follower and waits for its measurement before it fills the leader. Its assertions are unchanged. It then passed 100 of 100 repetitions; with the leader first, it fails 2 of 2 with that error |
 
-## Open: a move onto a full member switches
+## A move onto a full member switched
 
 `DiskFailureTest.fileSystemThatFillsDuringCopyAbortsMove` failed for a volume in one of two full test runs (`97ae66ca`; it passed at `3140f04e`). The move was SWITCHED, where the test expects ABORTED.
 It paused 558 ms after its start, so `BulkCopyAttempt` did not give the full follower its 2 s. By reading, it took that member for slow, and ended after 50 ms, before the member reported its lack of space.
-Which of `MemberLags` and `LateRelay` said so is unknown. Two members hold the copy, and the old copy is kept until the third does. The failure is neither forced in a test nor fixed.
+Which of `MemberLags` and `LateRelay` said so is unknown. Two members hold the copy, and the old copy is kept until the third does.
+
+No grace period is long enough, because a restore can wait for a piece, for memory or for the scheduler before its first write fails. `fullFollowerThatIsLeftOutOfTheCopyAbortsMove` blocks that restore, and switched in every run.
+Now each member that a copy leaves out measures its disk before `Verify` (`LeftOutMembers`), in batches too. That costs a slow member's moves one round trip. The periodic reports were rejected, since they are up to a second old.
+A member that is silent for 2 s cannot be told from a dead one, so the move continues, and later moves do not wait for it.

@@ -283,6 +283,32 @@ final class DiskFailureTest extends RecoveryTestBase {
     }
   }
 
+  /** The follower's restore stays blocked, so it never reports the lack of space by itself. */
+  @Test
+  void fullFollowerThatIsLeftOutOfTheCopyAbortsMove(@TempDir Path mountPoint) throws IOException {
+    assumeTrue(SmallFileSystem.isSupported(mountPoint), "requires root and Linux 6.6 or later");
+    TestResource volume = createResource(Kind.VOLUME, source, 8 * MEBIBYTE);
+    String nodeId = destination.awaitFollower();
+    try (SmallFileSystem fileSystem = new SmallFileSystem(cluster, nodeId)) {
+      destination.startMembers();
+      cluster.getFailpoints(nodeId).setAction("storage.writeCheckpoint", Action.BLOCK);
+      destination.setFailpoint("storage.fetchSnapshot", Action.BLOCK);
+      String movePath = startMove(volume, destination);
+      destination.forEachMember(id -> awaitFailpoint(id, "storage.fetchSnapshot"));
+      fileSystem.exhaustSpace();
+      for (String peerId : destination.getPeerIds(nodeId)) {
+        cluster.getFailpoints(peerId).clearAction("storage.fetchSnapshot");
+      }
+
+      JsonNode move = awaitMove(movePath, "ABORTED");
+
+      assertThat(move.get("detail").asText()).contains(nodeId, "space");
+      cluster.getFailpoints(nodeId).clearAction("storage.fetchSnapshot");
+      fileSystem.releaseSpace();
+      sweepOldCopy(moveResource(volume), "COMPLETED");
+    }
+  }
+
   /** Counts what the source and the relaying members have sent to {@code nodeId}. */
   private long countReceivedBytes(String nodeId) {
     return network.countBytes(source.getMemberIds(), List.of(nodeId))

@@ -46,6 +46,8 @@ public final class PeerMethods {
 
   public static final RpcMethod<RestoreRequest, RestoreProgress> RESTORE_REPLICA =
       new RpcMethod<>("storage.restoreReplica", RestoreRequest.parser(), RestoreProgress.parser());
+  public static final RpcMethod<Empty, BoolValue> IS_DISK_FULL =
+      new RpcMethod<>("storage.isDiskFull", Empty.parser(), BoolValue.parser());
   public static final RpcMethod<InspectReplicasRequest, ReplicaReports> INSPECT_REPLICAS =
       new RpcMethod<>(
           "storage.inspectReplicas", InspectReplicasRequest.parser(), ReplicaReports.parser());

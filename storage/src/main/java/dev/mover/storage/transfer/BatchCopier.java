@@ -50,12 +50,14 @@ final class BatchCopier {
   private final BatchRestoreService restores;
   private final LateRelay lateRelay;
   private final MemberLags lags = new MemberLags();
+  private final LeftOutMembers leftOutMembers;
   private final Multiset<String> lateNodeIds = ConcurrentHashMultiset.create();
 
   BatchCopier(NamespaceGroup group, BatchRestoreService restores, LateRelay lateRelay) {
     this.group = group;
     this.restores = restores;
     this.lateRelay = lateRelay;
+    leftOutMembers = new LeftOutMembers(group);
   }
 
   /** Returns the outcome of each copy that a majority has answered for, and none has failed. */
@@ -94,7 +96,7 @@ final class BatchCopier {
               return voter.getNodeId();
             });
     try {
-      return switch (awaitOutcome(attempt, updates)) {
+      return switch (leftOutMembers.checkDiskSpace(awaitOutcome(attempt, updates), voters)) {
         case BulkCopyOutcome.Failed(TransferFailure failure) ->
             throw new IOException(failure.message());
         case BulkCopyOutcome.Copied copied -> splitOutcome(copied, responses, snapshots);

@@ -37,17 +37,24 @@ final class BulkCopy {
   private final InboundMove move;
   private final MemberLags lags;
   private final LateRelay lateRelay;
+  private final LeftOutMembers leftOutMembers;
 
   /** The reports that the attempt has taken. */
   private final BlockingQueue<RestoreProgress> updates = new LinkedBlockingQueue<>();
 
   private volatile boolean isAbandoned;
 
-  BulkCopy(NamespaceGroup group, InboundMove move, MemberLags lags, LateRelay lateRelay) {
+  BulkCopy(
+      NamespaceGroup group,
+      InboundMove move,
+      MemberLags lags,
+      LateRelay lateRelay,
+      LeftOutMembers leftOutMembers) {
     this.group = group;
     this.move = move;
     this.lags = lags;
     this.lateRelay = lateRelay;
+    this.leftOutMembers = leftOutMembers;
   }
 
   BulkCopyOutcome run(CopyId copy, GetChangesResponse source, SnapshotSessions sessions)
@@ -86,7 +93,7 @@ final class BulkCopy {
       }
     }
     try {
-      return awaitOutcome(attempt);
+      return leftOutMembers.checkDiskSpace(awaitOutcome(attempt), voters);
     } catch (IOException | InterruptedException | RuntimeException e) {
       isAbandoned = true;
       throw e;

@@ -36,11 +36,13 @@ final class BulkCopyService implements TransferRound.BulkCopier {
   private final NamespaceLocator namespaces;
   private final RelayService relays;
   private final MemberLags lags = new MemberLags();
+  private final LeftOutMembers leftOutMembers;
 
   BulkCopyService(NamespaceGroup group, NamespaceLocator namespaces, RelayService relays) {
     this.group = group;
     this.namespaces = namespaces;
     this.relays = relays;
+    leftOutMembers = new LeftOutMembers(group);
   }
 
   @Override
@@ -61,7 +63,7 @@ final class BulkCopyService implements TransferRound.BulkCopier {
       try (SnapshotSessions sessions =
           openSnapshot(procedure.getSenders(), replica, move, source)) {
         procedure.acceptAttempt(
-            new BulkCopy(group, move, lags, relays.getLateRelay())
+            new BulkCopy(group, move, lags, relays.getLateRelay(), leftOutMembers)
                 .run(replica.getId(), source, sessions));
       } catch (IOException e) {
         TransferFailure.Kind kind =

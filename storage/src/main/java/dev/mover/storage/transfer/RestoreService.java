@@ -1,5 +1,6 @@
 package dev.mover.storage.transfer;
 
+import com.google.protobuf.BoolValue;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.ResourceKind;
@@ -63,6 +64,7 @@ public final class RestoreService {
         _ -> pool,
         request -> request.getCopy().getResourceId(),
         this::handleRestore);
+    server.register(PeerMethods.IS_DISK_FULL, _ -> BoolValue.of(!diskSpace.hasSpaceFor(0)));
   }
 
   private RestoreProgress handleRestore(RestoreRequest request)

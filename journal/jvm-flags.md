@@ -134,6 +134,14 @@ each expansion inside a pause:
 pauses, but a storage node holds 1.1 GiB from its start instead of 200 MiB, which is 10 GiB for the default local cluster. The start times
 do not differ by more than the noise. On a dedicated host, `-XX:+AlwaysPreTouch` with `-Xms` equal to `-Xmx` should beat both; that was not run.
 
+## Expansion on busy processors
+
+`node run` later got `-XX:+AlwaysPreTouch`. In a full-size drain, all three recorded destination JVMs and the busy coordinator then paused for 0.5–4.7 s, almost all of it system time.
+Each such pause expanded the heap, by 134–890 MiB, although at most a quarter of it was in use. On three saturated cores, ordinary pauses take 50–130 ms instead of 10, and G1 answers a high ratio of pause time with more heap.
+
+`-XX:G1ExpandByPercentOfAvailable=1` bounds that step. With a program that only allocates, a heap of 750 MiB grew by 1,030 and 928 MiB without it, and by 14–68 MiB at a time with it.
+The value 0 would stop such growth, which caused continuous marking above. [The drain's runs](drain-cases.md) have the effect.
+
 ## What remains
 
 The servers' CPU time per push is unchanged. About a third of the storage nodes' time is per commit, a tenth per read index round, and a

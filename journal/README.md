@@ -9,6 +9,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The digest of a copy](digest.md)
 - [What `Seal` and `Reclaim` rest on](restage.md)
 - [Conditional deletion](conditional-deletion.md)
+- [Erasing deleted data from the log](erasure.md)
 - [The last check before an unlink](unlink-recheck.md)
 - [Resolving a diverged old copy](divergence-resolution.md)
 - [Holding and replaying requests in the gateway](gateway-hold-and-replay.md)

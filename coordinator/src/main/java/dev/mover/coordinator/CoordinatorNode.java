@@ -68,6 +68,9 @@ public final class CoordinatorNode implements Closeable {
   public static CoordinatorNode start(NodeConfig config, RpcServer server, RpcClient client) {
     CoordinatorNode node = new CoordinatorNode(config, client);
     server.register(CoordinatorMethods.RUN_SWEEP, node.sweeps::runSweep);
+    server.register(
+        CoordinatorMethods.PURGE,
+        new PurgeService(node.cluster, createSweepPolicy(node.settings))::purgeResource);
     server.register(CoordinatorMethods.PLAN_DRAIN, new DrainPlanService(node.cluster)::planDrain);
     server.register(CoordinatorMethods.GET_LIVE_MOVES, node.moves::describeMoves);
     NodeMetrics.registerMethod(server, node::addMetrics);

@@ -76,6 +76,13 @@ public interface ReplicatedLog<R> extends Closeable {
   /** Starts a checkpoint soon, unless one is running. */
   void requestCheckpoint();
 
+  /**
+   * Removes the bytes of every current and earlier entry from this member's log files, in the
+   * background. An entry still stays until a durable checkpoint covers it, and while it is retained
+   * for a lagging member. A restart cancels the request.
+   */
+  void requestErasure();
+
   /** Hands leadership to the voter {@code nodeId}. */
   void transferLeadership(String nodeId) throws IOException;
 

@@ -367,6 +367,10 @@ public final class StorageNode implements Closeable {
           reclaimer.finishAllDeletions();
           payloadCollector.collectPayloads();
         });
+    startTask(
+        "erasure",
+        HOUSEKEEPING_INTERVAL,
+        () -> state.beginErasureIfDue(settings.get(Settings.LOG_CHECKPOINT_INTERVAL)));
     // A member that is not ready also opens sessions, and its state transfer waits for their end.
     tasks.add(
         PeriodicTask.start(

@@ -216,7 +216,15 @@ public final class ApiClient {
   /** Some routes respond only after work that grows with the number or the size of resources. */
   private static Duration selectTimeout(String path) {
     return switch (path.substring(path.lastIndexOf('/') + 1)) {
-      case "audit", "declare-lost", "rebuild", "sweeps", "diff", "resolve", "replace" ->
+      case "audit",
+          "declare-lost",
+          "rebuild",
+          "sweeps",
+          "purge",
+          "gc",
+          "diff",
+          "resolve",
+          "replace" ->
           BULK_RESPONSE_TIMEOUT;
       case "drains", "plan", "rebalances", "bulk-create", "show", "remove" -> SLOW_RESPONSE_TIMEOUT;
       default -> RESPONSE_TIMEOUT;

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.mover.cli.CommandSupport;
 import dev.mover.cli.api.RequestFields;
+import dev.mover.cli.output.Output;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,36 @@ public abstract class ResourceCommands extends CommandSupport {
   public void showResource(@Parameters(paramLabel = "NAME") String name) throws IOException {
     JsonNode resource = connect().get(collectionPath + "/show", Map.of("name", name));
     getOutput().printDetails(getOutput().isJson() ? resource : flattenReplicas(resource));
+  }
+
+  @Command(
+      name = "purge",
+      description =
+          "Erase a deleted repository or closed volume and its old copies now. This cannot be undone.")
+  public void purgeResource(@Parameters(paramLabel = "NAME") String name) throws IOException {
+    JsonNode result = connect().post(collectionPath + "/purge", Map.of("name", name));
+    getOutput()
+        .printResult(
+            result,
+            "Purged %s. %s"
+                .formatted(
+                    name,
+                    result.path("nameReleased").asBoolean()
+                        ? "Its name is free."
+                        : "Its name stays taken until every copy is deleted."));
+    printRemainingCopies(getOutput(), result);
+  }
+
+  /** Names each place in {@code result} that may still hold erased data. */
+  static void printRemainingCopies(Output output, JsonNode result) {
+    for (JsonNode copy : result.path("remainingCopies")) {
+      output.printNotice(
+          "warning: %s may still hold the data (%s): %s"
+              .formatted(
+                  copy.path("namespace").asText(),
+                  copy.path("state").asText(),
+                  copy.path("detail").asText()));
+    }
   }
 
   /** Posts {@code action} for the resource {@code name} and prints the result. */

@@ -20,6 +20,7 @@ import dev.mover.gateway.api.resource.FeedRoutes;
 import dev.mover.gateway.api.resource.ListingRoutes;
 import dev.mover.gateway.api.resource.MetadataRoutes;
 import dev.mover.gateway.api.resource.NbdEndpoint;
+import dev.mover.gateway.api.resource.PurgeRoutes;
 import dev.mover.gateway.api.resource.RepositoryRenamer;
 import dev.mover.gateway.api.resource.ResourceCreator;
 import dev.mover.gateway.api.resource.ResourceWriteRoutes;
@@ -61,6 +62,7 @@ public record ApiRoutes(
                 .getRoutes(),
             new RepositoryRenamer(directory, topology, router).getRoutes(),
             new MetadataRoutes(topology, recorder, authorizer, authors, router).getRoutes(),
+            new PurgeRoutes(directory, topology, recorder, coordinators).getRoutes(),
             new FeedRoutes(directory, topology).getRoutes(),
             new MoveRoutes(directory, topology, coordinators).getRoutes(),
             new DrainRoutes(directory, cache, coordinators, drains).getRoutes(),

@@ -27,7 +27,8 @@ final class ResponseCache {
   /** Most responses are never requested again, and then need not be written back to the disk. */
   private static final Duration FIRST_USE_TIMEOUT = Duration.ofSeconds(10);
 
-  private static final Duration REPEATED_USE_TIMEOUT = Duration.ofMinutes(5);
+  /** Also bounds how long a gateway holds objects that were purged or pruned. */
+  private static final Duration REPEATED_USE_TIMEOUT = Duration.ofMinutes(4);
 
   /** {@code requestHash} covers the protocol version and the visibility of refs too. */
   record Key(CopyId copy, long historyId, HashCode requestHash) {}

@@ -17,6 +17,7 @@ import dev.mover.replication.RaftOptions;
 import dev.mover.replication.ReplicatedLog;
 import dev.mover.replication.ReplicatedStateMachine;
 import dev.mover.replication.append.HedgeDelay;
+import dev.mover.replication.append.LogErasure;
 import dev.mover.replication.append.LogRetention;
 import dev.mover.replication.apply.Applier;
 import dev.mover.replication.apply.Batches;
@@ -76,6 +77,7 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
   private final ProposalQueue<R> proposals = new ProposalQueue<>();
   private final ReadQueue reads;
   private final Applier<R> applier;
+  private final LogErasure erasure = new LogErasure();
   private final PeerTransport transport;
   private final Prober prober;
   private final GroupBootstrap bootstrap;
@@ -321,6 +323,11 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
   }
 
   @Override
+  public void requestErasure() {
+    erasure.requestErasure();
+  }
+
+  @Override
   public void transferLeadership(String nodeId) throws IOException {
     getRunning().membership().transferLeadership(nodeId);
   }
@@ -463,6 +470,7 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
             "raft-compaction",
             MAINTENANCE_INTERVAL,
             () -> {
+              erasure.continueErasure(context, applier);
               retention.compactLog();
               context.store().maintainSpares();
             });

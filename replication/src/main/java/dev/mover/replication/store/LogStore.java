@@ -248,6 +248,23 @@ public final class LogStore implements Closeable {
     segments.releaseSegments(index);
   }
 
+  /**
+   * Deletes the files that hold only discarded entries. Each other file is deleted once the log is
+   * compacted through the returned index. Excludes {@link #compactThrough}.
+   */
+  public long beginErasure() throws IOException {
+    segments.retireFiles(this::getLastIndex);
+    long baseIndex;
+    synchronized (this) {
+      baseIndex = getBaseIndex();
+      // This starts the next segment, which then has the base twice.
+      appendState(LogRecord.Type.STATE, state);
+    }
+    flush();
+    segments.releaseSegments(baseIndex);
+    return getLastIndex();
+  }
+
   /** Makes every earlier change durable. */
   public void flush() throws IOException {
     synchronized (flushLock) {

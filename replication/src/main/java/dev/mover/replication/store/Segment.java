@@ -103,6 +103,11 @@ final class Segment {
     return highestIndex;
   }
 
+  /** Records that the entries above {@code lastIndex} have been replaced. */
+  void limitHighestIndex(long lastIndex) {
+    highestIndex = Math.min(highestIndex, lastIndex);
+  }
+
   /** Visits the records up to the first invalid one. */
   void scanRecords(RecordVisitor visitor) throws IOException {
     for (LogRecord record = readRecord(length); record != null; record = readRecord(length)) {

@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,9 @@ final class SegmentLog implements Closeable {
   private long allocatedBytes;
   private long segmentSyncCount;
   private long segmentStartNanos = System.nanoTime();
+
+  /** The files of the segments up to this one are deleted instead of reused. */
+  private volatile long erasedSequence;
 
   SegmentLog(Path directory, long segmentBytes) {
     this.pool = new SegmentPool(directory, spaceWaiterCount);
@@ -107,7 +111,23 @@ final class SegmentLog implements Closeable {
   /** Releases the oldest segments that hold no entry above {@code index}. One caller at a time. */
   void releaseSegments(long index) throws IOException {
     for (Segment segment = pollObsolete(index); segment != null; segment = pollObsolete(index)) {
-      pool.releaseFile(segment.file);
+      pool.releaseFile(segment.file, /* isReusable= */ segment.sequence > erasedSequence);
+    }
+  }
+
+  /**
+   * Ends the current segment, and keeps every file that exists now from being reused. A reused file
+   * holds its earlier records until they are overwritten. Excludes {@link #releaseSegments}.
+   */
+  void retireFiles(LongSupplier lastIndexSupplier) throws IOException {
+    if (pool.deleteAllSpares()) {
+      pool.preallocateSpare(segmentBytes);
+    }
+    synchronized (this) {
+      erasedSequence = segments.getLast().sequence;
+      writable = false;
+      long lastIndex = lastIndexSupplier.getAsLong();
+      segments.forEach(segment -> segment.limitHighestIndex(lastIndex));
     }
   }
 

@@ -101,10 +101,10 @@ final class SegmentPool implements Closeable {
   }
 
   /** Durably invalidates the header, so that segments released in order leave no gap. */
-  void releaseFile(SegmentFile file) throws IOException {
+  void releaseFile(SegmentFile file, boolean isReusable) throws IOException {
     file.writeBlocksWithRetry(ZEROS.slice(0, DirectIo.ALIGNMENT_BYTES), 0, spaceWaiterCount);
     file.sync();
-    if (spareFiles.size() < MAX_SPARE_COUNT) {
+    if (isReusable && spareFiles.size() < MAX_SPARE_COUNT) {
       spareFiles.add(file);
     } else {
       deleteFile(file);
@@ -124,6 +124,15 @@ final class SegmentPool implements Closeable {
     for (int count = spareFiles.size(); count > 1; count--) {
       trimSpares();
     }
+  }
+
+  /** Deletes every spare file, and returns whether there was one. */
+  boolean deleteAllSpares() throws IOException {
+    boolean hadSpare = hasSpare();
+    for (SegmentFile file; (file = spareFiles.pollFirst()) != null; ) {
+      deleteFile(file);
+    }
+    return hadSpare;
   }
 
   @Override

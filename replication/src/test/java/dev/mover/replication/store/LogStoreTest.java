@@ -1,5 +1,6 @@
 package dev.mover.replication.store;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -48,6 +49,39 @@ class LogStoreTest {
   @AfterTry
   void deleteDirectory() throws IOException {
     DurableFiles.deleteRecursively(directory);
+  }
+
+  @Example
+  void erasureLeavesNoByteOfEarlierEntriesInAnyFile() throws IOException {
+    Random random = new Random(1);
+    WireEntry secret =
+        WireEntry.newBuilder().setBody(ByteString.copyFromUtf8("secret".repeat(50))).build();
+    WireEntry later;
+    try (LogStore store = LogStore.open(directory, SEGMENT_BYTES)) {
+      for (long index = 1; index <= 100; index++) {
+        store.appendEntry(index, secret);
+        store.flush();
+        if (index % 40 == 0) {
+          store.advanceCommitIndex(index);
+          store.compactThrough(index);
+        }
+      }
+      // The replaced entries above 90 must not keep their segments.
+      appendRandomEntry(store, 90, random);
+
+      long requiredIndex = store.beginErasure();
+      later = appendRandomEntry(store, 91, random);
+      assertThat(readEntries(store)).containsEntry(81L, secret).hasSize(11);
+      store.advanceCommitIndex(requiredIndex);
+      store.compactThrough(requiredIndex);
+    }
+
+    for (Path file : listFiles()) {
+      assertThat(Files.readString(file, ISO_8859_1)).doesNotContain("secret");
+    }
+    try (LogStore store = LogStore.open(directory, SEGMENT_BYTES)) {
+      assertThat(readEntries(store)).isEqualTo(Map.of(91L, later));
+    }
   }
 
   @Property(tries = 25, seed = "1", shrinking = ShrinkingMode.OFF)

@@ -142,6 +142,24 @@ public final class PayloadStore implements PayloadFiles {
     }
   }
 
+  /**
+   * Has the payloads that no entry has referred to for {@code minAge} deleted once the log is
+   * truncated through {@code lastIndex}. A member fetches such a payload again if an entry needs
+   * it.
+   */
+  public void expireUnreferencedPayloads(Duration minAge, long lastIndex) {
+    for (String id : references.keySet()) {
+      references.computeIfPresent(
+          id,
+          (_, current) ->
+              current.index() == 0
+                      && !heldIds.contains(id)
+                      && ticker.read() - current.createdNanos() >= minAge.toNanos()
+                  ? raiseIndex(current, lastIndex)
+                  : current);
+    }
+  }
+
   /** Returns the last entry up to {@code maxIndex} that refers to a stored payload, or 0. */
   long findLastReference(long maxIndex) {
     Reference last = referencesByIndex.lower(createUpperBound(maxIndex));

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Completes pending unlinks on every member, and finds directories that no record explains. */
 public final class ReconcileService {
@@ -76,7 +77,9 @@ public final class ReconcileService {
     if (request.getScanDirectories()) {
       List<Path> entries = layout.listEntries();
       response.setDirectoryCount(entries.size());
+      Predicate<Path> isRequested = path -> path.toString().contains(request.getResourceId());
       entries.stream()
+          .filter(isRequested)
           .filter(this::isUnexplained)
           .limit(MAX_UNEXPLAINED_COUNT)
           .forEach(
@@ -86,6 +89,7 @@ public final class ReconcileService {
                       .setNodeId(group.getNodeId())
                       .setPath(path.toAbsolutePath().toString()));
       layout.listSavedEntries().stream()
+          .filter(isRequested)
           .limit(MAX_UNEXPLAINED_COUNT)
           .forEach(
               path ->

@@ -1,5 +1,6 @@
 package dev.mover.storage.state;
 
+import com.google.common.base.Ticker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
@@ -43,6 +44,7 @@ import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.transfer.ReplicaRepairer;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -72,6 +74,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   private final UnflushedReplicas unflushedReplicas;
   private final MissingReplicas missingReplicas;
   private final TombstoneRepairer tombstoneRepairer;
+  private final ErasureSchedule erasures = new ErasureSchedule(Ticker.systemTicker());
   private final AtomicLong writeCount = new AtomicLong();
 
   /** No checkpoint is postponed until this index is durable, since someone waits for it. */
@@ -110,6 +113,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
         new UnflushedReplicas(group, MemoryBudget.PROCESS, this::prefersLaterCheckpoint);
     records.setTombstoneLookup(getTombstones()::findTombstone);
     checkpoints.loadCheckpoint().ifPresent(this::installCheckpoint);
+    erasures.requestErasure();
     tombstoneRepairer = new TombstoneRepairer(group, checkpoints, () -> durableIndex);
     getTombstones().enableRepair(tombstoneRepairer::scrubTombstones);
   }
@@ -138,6 +142,17 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   /** Precedes the close of the log, which waits for its checkpoints. */
   public void stopPostponingCheckpoints() {
     awaitedIndex.set(Long.MAX_VALUE);
+  }
+
+  /** An erasure needs new log files, and so waits for disk space. */
+  public void beginErasureIfDue(Duration checkpointInterval) {
+    if (diskSpace.isWritable()
+        && erasures.pollErasure(checkpointInterval, replicas.isDeletingInBulk())) {
+      long lastIndex = group.getStatus().lastIndex();
+      payloads.expireUnreferencedPayloads(ErasureSchedule.MIN_DELAY, lastIndex);
+      awaitedIndex.accumulateAndGet(lastIndex, Math::max);
+      group.getLog().requestErasure();
+    }
   }
 
   /** Returns the records for reading. */
@@ -241,6 +256,10 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     changes.forEach(
         change -> change.getPayloadsList().forEach(payload -> retainPayload(payload, index)));
     CommandResult result = records.apply(command);
+    // After a restart, a tombstone rejects the entries of its copy, which the log still has.
+    if (command.hasPurge()) {
+      erasures.requestUrgentErasure();
+    }
     if (result.getRejection().isEmpty() && result.hasRecord()) {
       changeIndex.recordCopy(index, result.getRecord());
       publishRecord(result.getRecord(), changes);
@@ -433,6 +452,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     records.getRecords().forEach(record -> publishRecord(record, List.of()));
     ReplicaSummaries.loadSummaries(checkpoint.copies(), replicas);
     repairer.scheduleChecks(checkpoint.faultyReplicas());
+    erasures.requestErasure();
   }
 
   private void publishRecord(CopyRecord record, List<Change> changes) {
@@ -454,5 +474,6 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
       replicas.advanceReplica(ReclaimRules.getRecordBeforeUnlink(record), changes);
     }
     pendingDeletions.put(record.getId(), record);
+    erasures.requestErasure();
   }
 }

@@ -1,0 +1,45 @@
+package dev.mover.storage.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ticker;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+final class ErasureScheduleTest {
+  private static final Duration INTERVAL = Duration.ofMinutes(3);
+
+  private long nowNanos;
+  private final ErasureSchedule schedule =
+      new ErasureSchedule(
+          new Ticker() {
+            @Override
+            public long read() {
+              return nowNanos;
+            }
+          });
+
+  @Test
+  void drainPostponesTheErasureOfOldCopiesButNotThatOfAPurge() {
+    schedule.requestErasure();
+    nowNanos += INTERVAL.toNanos();
+    assertThat(schedule.pollErasure(INTERVAL, /* isDeletingInBulk= */ true)).isFalse();
+
+    schedule.requestUrgentErasure();
+    nowNanos += ErasureSchedule.MIN_DELAY.toNanos();
+
+    assertThat(schedule.pollErasure(INTERVAL, /* isDeletingInBulk= */ true)).isTrue();
+    nowNanos += Duration.ofDays(1).toNanos();
+    assertThat(schedule.pollErasure(INTERVAL, /* isDeletingInBulk= */ false)).isFalse();
+  }
+
+  @Test
+  void laterRequestsDoNotPostponeAnErasure() {
+    schedule.requestErasure();
+    nowNanos += INTERVAL.toNanos() - 1;
+    schedule.requestErasure();
+    assertThat(schedule.pollErasure(INTERVAL, /* isDeletingInBulk= */ false)).isFalse();
+    nowNanos++;
+    assertThat(schedule.pollErasure(INTERVAL, /* isDeletingInBulk= */ false)).isTrue();
+  }
+}

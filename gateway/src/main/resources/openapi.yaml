@@ -535,6 +535,7 @@ paths:
                 to: {type: array, items: {type: string}}
                 concurrency: {type: integer, format: int64}
                 maxBytesPerSecond: {type: integer, format: int64}
+                window: {type: string, description: 'HH:MM-HH:MM, in UTC'}
                 names: {type: array, items: {type: string}}
       responses:
         '200':
@@ -552,19 +553,53 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/DrainPage'}}}
         default: {$ref: '#/components/responses/Error'}
-  /drains/plan:
+  /drain-plans:
     post:
-      operationId: planDrain
-      summary: Plan a drain without starting it
+      operationId: startDrainPlan
+      summary: Drain several namespaces as one plan
       requestBody:
         required: true
         content:
           application/json:
             schema:
               type: object
-              required: [namespace]
+              required: [namespaces]
+              properties:
+                namespaces: {type: array, items: {type: string}}
+                to: {type: array, items: {type: string}}
+                concurrency: {type: integer, format: int64}
+                maxBytesPerSecond: {type: integer, format: int64}
+                window: {type: string}
+                names: {type: array, items: {type: string}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/PlanStatus'}}}
+        default: {$ref: '#/components/responses/Error'}
+    get:
+      operationId: showDrainPlan
+      summary: Show the drains of comma-separated namespaces, or of all that are being retired
+      parameters:
+      - {name: namespaces, in: query, schema: {type: string}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/PlanStatus'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /drains/plan:
+    post:
+      operationId: planDrain
+      summary: Plan the drains of either `namespace` or `namespaces` without starting them
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
               properties:
                 namespace: {type: string}
+                namespaces: {type: array, items: {type: string}}
+                window: {type: string}
                 to: {type: array, items: {type: string}}
                 concurrency: {type: integer, format: int64}
                 maxBytesPerSecond: {type: integer, format: int64}
@@ -656,6 +691,7 @@ paths:
             schema:
               type: object
               properties:
+                window: {type: string}
                 to: {type: array, items: {type: string}}
                 concurrency: {type: integer, format: int64}
                 maxBytesPerSecond: {type: integer, format: int64}
@@ -667,15 +703,16 @@ paths:
   /rebalances:
     post:
       operationId: rebalanceNamespace
-      summary: Plan or start a partial drain that frees space
+      summary: Plan or start a partial drain that frees space or lowers load
       requestBody:
         required: true
         content:
           application/json:
             schema:
               type: object
-              required: [namespace]
               properties:
+                by: {type: string, enum: [space, load]}
+                window: {type: string}
                 namespace: {type: string}
                 to: {type: array, items: {type: string}}
                 concurrency: {type: integer, format: int64}
@@ -1176,8 +1213,18 @@ components:
         movedCount, failedCount, movedBytes, activeBytes, plannedBytes, estimatedRemainingMillis,
         startedAtMillis, finishedAtMillis, failureReason, failures, bytesPerSecond, verdict, safeToSwitchOff,
         staysInUse, summary, nextCommand, resourceCount, resourceBytes, oldCopyCount, divergedCount, oldCopyBytes,
-        blockers, changeToken]
+        blockers, changeToken, planId, window, limitedBy]
       properties:
+        skippedCount: {type: integer, description: 'Only from a request with names that are in other namespaces'}
+        skippedNames: {type: array, maxItems: 100, items: {type: string}}
+        skippedNamespaces: {type: array, items: {type: string}}
+        planId: {oneOf: [{type: string}, {type: 'null'}]}
+        window: {oneOf: [{type: string}, {type: 'null'}]}
+        limitedBy:
+          oneOf:
+          - type: string
+            enum: [WINDOW, PLAN, BANDWIDTH, CONCURRENCY, SOURCE, DESTINATIONS, DESTINATION_SPACE, MOVE_LATENCY, LAST_MOVES]
+          - {type: 'null'}
         namespace: {type: string}
         state: {type: string, enum: [RUNNING, PAUSED, CANCELLED, COMPLETED, FAILED]}
         to: {type: array, items: {type: string}}
@@ -1209,6 +1256,26 @@ components:
         oldCopyBytes: {oneOf: [{type: integer, format: int64}, {type: 'null'}]}
         blockers: {type: array, items: {$ref: '#/components/schemas/Blocker'}}
         changeToken: {oneOf: [{type: string}, {type: 'null'}]}
+    PlanStatus:
+      type: object
+      required: [state, totalCount, remainingCount, movedCount, failedCount, movedBytes, plannedBytes, bytesPerSecond,
+        safeToSwitchOff, emptyNodes, emptyHosts, drains]
+      properties:
+        state: {type: string, enum: [RUNNING, PAUSED, CANCELLED, COMPLETED, FAILED]}
+        totalCount: {type: integer, format: int64}
+        remainingCount: {type: integer, format: int64}
+        movedCount: {type: integer, format: int64}
+        failedCount: {type: integer, format: int64}
+        movedBytes: {type: integer, format: int64}
+        plannedBytes: {type: integer, format: int64}
+        bytesPerSecond: {type: integer, format: int64}
+        safeToSwitchOff: {type: boolean}
+        skippedCount: {type: integer, description: 'Only from a request with names that are in other namespaces'}
+        skippedNames: {type: array, maxItems: 100, items: {type: string}}
+        skippedNamespaces: {type: array, items: {type: string}}
+        emptyNodes: {type: array, items: {type: string}}
+        emptyHosts: {type: array, items: {type: string}}
+        drains: {type: array, items: {$ref: '#/components/schemas/Drain'}}
     DrainChange:
       type: object
       required: [changed]
@@ -1222,7 +1289,7 @@ components:
           type: string
           enum: [NAMESPACE_LOST, REMOVAL_UNFINISHED, NO_MAJORITY, NO_COORDINATOR, MEMBER_DOWN, REPLICA_SHORTAGE,
             NO_DESTINATION, MOVE_HELD, MOVE_NOT_CONVERGING, DRAIN_PAUSED, DRAIN_FAILED, DIVERGED, KEPT_BY_SWEEP,
-            UNEXPLAINED_DATA, NO_EVIDENCE, SWEEP_PENDING, RETENTION]
+            UNEXPLAINED_DATA, NO_EVIDENCE, WINDOW_CLOSED, QUEUED_IN_PLAN, SWEEP_PENDING, RETENTION]
         reason: {type: string}
         command: {oneOf: [{type: string}, {type: 'null'}]}
         count: {type: integer, format: int64}
@@ -1237,7 +1304,7 @@ components:
         permanent: {type: boolean}
     DrainPlan:
       type: object
-      required: [namespace, resourceCount, totalBytes, estimatedMillis, fits, detail, destinations]
+      required: [namespace, resourceCount, totalBytes, estimatedMillis, fits, detail, sources, destinations]
       properties:
         namespace: {type: string}
         resourceCount: {type: integer, format: int64}
@@ -1245,19 +1312,38 @@ components:
         estimatedMillis: {type: integer, format: int64}
         fits: {type: boolean}
         detail: {type: string}
+        skippedCount: {type: integer, description: 'Only from a request with names that are in other namespaces'}
+        skippedNames: {type: array, maxItems: 100, items: {type: string}}
+        skippedNamespaces: {type: array, items: {type: string}}
+        sources: {type: array, items: {$ref: '#/components/schemas/Source'}}
         destinations: {type: array, items: {$ref: '#/components/schemas/Destination'}}
+    Source:
+      type: object
+      required: [namespace, resourceCount, bytes]
+      properties:
+        namespace: {type: string}
+        resourceCount: {type: integer, format: int64}
+        bytes: {type: integer, format: int64}
+    SelectedResource:
+      type: object
+      required: [name, sizeBytes]
+      properties:
+        name: {type: string}
+        sizeBytes: {type: integer, format: int64}
     Destination:
       type: object
-      required: [namespace, resourceCount, bytes, freeBytes]
+      required: [namespace, resourceCount, bytes, freeBytes, reservedBytes]
       properties:
+        reservedBytes: {type: integer, format: int64}
         namespace: {type: string}
         resourceCount: {type: integer, format: int64}
         bytes: {type: integer, format: int64}
         freeBytes: {type: integer, format: int64}
     Rebalance:
       type: object
-      required: [targetBytes, plan, drain]
+      required: [targetBytes, plan, resources, drain]
       properties:
+        resources: {type: array, items: {$ref: '#/components/schemas/SelectedResource'}}
         targetBytes: {type: integer, format: int64}
         plan: {$ref: '#/components/schemas/DrainPlan'}
         drain: {oneOf: [{$ref: '#/components/schemas/Drain'}, {type: 'null'}]}

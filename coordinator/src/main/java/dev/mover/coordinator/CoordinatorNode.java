@@ -72,7 +72,7 @@ public final class CoordinatorNode implements Closeable {
         CoordinatorMethods.PURGE,
         new PurgeService(node.cluster, createSweepPolicy(node.settings))::purgeResource);
     server.register(CoordinatorMethods.PLAN_DRAIN, new DrainPlanService(node.cluster)::planDrain);
-    server.register(CoordinatorMethods.GET_LIVE_MOVES, node.moves::describeMoves);
+    server.register(CoordinatorMethods.GET_LIVE_MOVES, node.dispatcher::describeWork);
     NodeMetrics.registerMethod(server, node::addMetrics);
     node.startTasks(config);
     return node;

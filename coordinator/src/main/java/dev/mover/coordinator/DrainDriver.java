@@ -11,16 +11,20 @@ import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.ListCopiesRequest;
+import dev.mover.protocol.LiveDrain;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.ReconcileRequest;
 import dev.mover.protocol.SentPieces;
 import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.protocol.directory.Drains;
+import dev.mover.protocol.plan.ClusterWork;
+import dev.mover.protocol.plan.DrainAdmission;
 import dev.mover.protocol.plan.DrainScheduler;
 import dev.mover.protocol.plan.DrainScheduler.Candidate;
 import dev.mover.protocol.plan.NamespaceContents;
 import dev.mover.protocol.plan.Reply;
+import dev.mover.protocol.plan.SpaceClaims;
 import dev.mover.protocol.plan.Step;
 import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.RandomIds;
@@ -48,6 +52,7 @@ final class DrainDriver implements MoveObserver {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final Duration LOAD_INTERVAL = Duration.ofSeconds(1);
   private static final Duration TRANSFER_INTERVAL = Duration.ofMillis(250);
+  private static final Duration STALL_THRESHOLD = Duration.ofSeconds(5);
 
   private final DrainScheduler scheduler = new DrainScheduler();
   private final ClusterAccess cluster;
@@ -58,11 +63,17 @@ final class DrainDriver implements MoveObserver {
   private volatile DrainRecord drain;
   private volatile boolean stopRequested;
   private boolean hasListedSource;
+  private volatile LiveDrain.Limit admissionLimit = LiveDrain.Limit.NONE;
+  private final Stopwatch sinceProgress = Stopwatch.createStarted();
+
+  /** The sum of the moved resources and the copied bytes, of which only a change matters. */
+  private long progressMark;
 
   DrainDriver(DrainRecord drain, ClusterAccess cluster, MoveRegistry moves) {
     this.drain = drain;
     this.cluster = cluster;
     this.moves = moves;
+    progressMark = drain.getMovedCount() + drain.getMovedBytes();
   }
 
   /** Returns after {@link #requestStop}. */
@@ -72,7 +83,7 @@ final class DrainDriver implements MoveObserver {
     boolean failing = false;
     while (!stopRequested) {
       try {
-        if (isIdle()) {
+        if (isIdle() && admissionLimit == LiveDrain.Limit.NONE) {
           confirmIfEmpty();
         }
         if (needsCandidates()) {
@@ -90,10 +101,26 @@ final class DrainDriver implements MoveObserver {
     }
   }
 
-  synchronized void acceptDrain(DrainRecord record, List<MoveRecord> unfinishedMoves) {
-    drain = record;
-    scheduler.refreshClusterMoves(record, unfinishedMoves);
+  synchronized void acceptDrain(DrainAdmission.Decision decision, ClusterWork work) {
+    drain = decision.drain();
+    admissionLimit = decision.limit();
+    scheduler.refreshClusterMoves(drain, work.unfinishedMoves());
+    scheduler.setClaims(SpaceClaims.computePriorClaims(work, drain));
     beginMoves();
+  }
+
+  String getNamespace() {
+    return drain.getNamespace();
+  }
+
+  synchronized LiveDrain describeDrain() {
+    return LiveDrain.newBuilder()
+        .setLimit(
+            drain.getState() == DrainRecord.State.RUNNING
+                ? scheduler.findLimit(drain)
+                : admissionLimit)
+        .setIsStalled(isStalled())
+        .build();
   }
 
   /** Drives a move of this drain, whichever coordinator began it. */
@@ -219,6 +246,40 @@ final class DrainDriver implements MoveObserver {
       if (drain.getState() == DrainRecord.State.RUNNING) {
         queueBusyCopies();
       }
+      trackProgress();
+    }
+  }
+
+  private boolean isStalled() {
+    return sinceProgress.elapsed().compareTo(STALL_THRESHOLD) > 0;
+  }
+
+  /** The rate and the remaining time are measured from the end of the latest wait or stall. */
+  private void trackProgress() {
+    DirectoryCommand.Builder command = DirectoryCommand.newBuilder();
+    synchronized (this) {
+      long activeBytes = scheduler.sumTransferredBytes();
+      long mark = drain.getMovedCount() + drain.getMovedBytes() + activeBytes;
+      if (mark == progressMark) {
+        return;
+      }
+      boolean wasStalled = isStalled();
+      progressMark = mark;
+      sinceProgress.reset().start();
+      if (!wasStalled || !cluster.isDirectoryUpgraded()) {
+        return;
+      }
+      command
+          .getUpdateDrainBuilder()
+          .setNamespace(drain.getNamespace())
+          .setDrainId(drain.getId())
+          .setActiveBytes(activeBytes)
+          .setResetsRateBaseline(true);
+    }
+    try {
+      cluster.directory().execute(command.build());
+    } catch (IOException e) {
+      LOG.debug("Cannot reset the rate baseline of {}", drain.getNamespace(), e);
     }
   }
 

@@ -1,18 +1,22 @@
 package dev.mover.coordinator;
 
-import dev.mover.protocol.DirectoryQuery;
+import dev.mover.directory.ClusterWorkReader;
 import dev.mover.protocol.DrainRecord;
+import dev.mover.protocol.LiveMovesRequest;
+import dev.mover.protocol.LiveMovesResponse;
 import dev.mover.protocol.MoveRecord;
+import dev.mover.protocol.plan.ClusterWork;
+import dev.mover.protocol.plan.DrainAdmission;
 import dev.mover.runtime.failure.ThreadFailures;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
 /**
@@ -27,7 +31,7 @@ final class WorkDispatcher implements Closeable {
   private final ClusterAccess cluster;
   private final MoveRegistry moves;
   private final DrainReclaimer reclaimer;
-  private final Map<String, DrainDriver> drainsById = new HashMap<>();
+  private final Map<String, DrainDriver> drainsById = new ConcurrentHashMap<>();
   private long workToken;
   private boolean hasQueuedMoves;
   private boolean closed;
@@ -49,20 +53,15 @@ final class WorkDispatcher implements Closeable {
     Map<String, MoveDriver> driversById = new HashMap<>();
     moves.getDrivers().forEach(driver -> driversById.put(driver.getMove().getId(), driver));
     long finishedCount = moves.getFinishedCount();
-    List<MoveRecord> unfinishedMoves = new ArrayList<>();
-    cluster.forEachPage(
-        DirectoryQuery.newBuilder()
-            .setMoves(DirectoryQuery.ListMoves.newBuilder().setUnfinished(true)),
-        page -> unfinishedMoves.addAll(page.getMovesList()));
+    ClusterWork work =
+        ClusterWorkReader.readWork(cluster.directory(), cluster.topology().getNamespaces());
+    List<MoveRecord> unfinishedMoves = work.unfinishedMoves();
+    List<DrainRecord> drains = work.drains();
     moves.forgetReopenedMoves(unfinishedMoves, finishedCount);
-    List<DrainRecord> drains = new ArrayList<>();
-    cluster.forEachPage(
-        DirectoryQuery.newBuilder().setTable(DirectoryQuery.Table.DRAINS),
-        page -> drains.addAll(page.getDrainsList()));
     WorkOwnership ownership = cluster.getOwnership(nodeId);
     synchronized (this) {
       if (!closed) {
-        dispatchDrains(drains.stream().filter(ownership::ownsDrain).toList(), unfinishedMoves);
+        dispatchDrains(drains.stream().filter(ownership::ownsDrain).toList(), work);
         dispatchMoves(
             unfinishedMoves.stream().filter(move -> ownership.ownsMove(move, drains)).toList(),
             driversById);
@@ -77,7 +76,19 @@ final class WorkDispatcher implements Closeable {
     drainsById.values().forEach(DrainDriver::requestStop);
   }
 
-  private void dispatchDrains(List<DrainRecord> drains, List<MoveRecord> unfinishedMoves) {
+  /** Adds the state of the drain of the request's source, if this coordinator runs it. */
+  LiveMovesResponse describeWork(LiveMovesRequest request) {
+    LiveMovesResponse.Builder response = moves.describeMoves(request).toBuilder();
+    for (DrainDriver driver : drainsById.values()) {
+      if (driver.getNamespace().equals(request.getSourceNamespace())) {
+        response.setDrain(driver.describeDrain());
+      }
+    }
+    return response.build();
+  }
+
+  private void dispatchDrains(List<DrainRecord> drains, ClusterWork work) {
+    DrainAdmission admission = new DrainAdmission(work);
     reclaimer.setOwnedNamespaces(
         drains.stream().map(DrainRecord::getNamespace).collect(Collectors.toSet()));
     Set<String> obsoleteIds = new HashSet<>(drainsById.keySet());
@@ -85,19 +96,20 @@ final class WorkDispatcher implements Closeable {
       if (drain.getState() == DrainRecord.State.RUNNING
           || drain.getState() == DrainRecord.State.PAUSED) {
         obsoleteIds.remove(drain.getId());
+        DrainAdmission.Decision decision = admission.getDecision(drain);
         drainsById
-            .computeIfAbsent(drain.getId(), _ -> startDrain(drain, unfinishedMoves))
-            .acceptDrain(drain, unfinishedMoves);
+            .computeIfAbsent(drain.getId(), _ -> startDrain(decision, work))
+            .acceptDrain(decision, work);
       }
     }
     obsoleteIds.forEach(id -> Objects.requireNonNull(drainsById.remove(id)).requestStop());
   }
 
-  private DrainDriver startDrain(DrainRecord drain, List<MoveRecord> unfinishedMoves) {
-    DrainDriver driver = new DrainDriver(drain, cluster, moves);
-    driver.acceptDrain(drain, unfinishedMoves);
+  private DrainDriver startDrain(DrainAdmission.Decision decision, ClusterWork work) {
+    DrainDriver driver = new DrainDriver(decision.drain(), cluster, moves);
+    driver.acceptDrain(decision, work);
     Thread.ofVirtual()
-        .name("drain-" + drain.getNamespace())
+        .name("drain-" + driver.getNamespace())
         .start(ThreadFailures.wrapCriticalTask(driver::runDrain));
     return driver;
   }

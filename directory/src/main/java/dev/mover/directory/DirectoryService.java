@@ -10,6 +10,7 @@ import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResults;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.ListChangedRoutesRequest;
 import dev.mover.protocol.ListChangedRoutesResponse;
 import dev.mover.protocol.NamespaceRecord;
@@ -121,6 +122,7 @@ final class DirectoryService implements Closeable {
     }
     validateBatch(batch);
     checkRemovals(batch);
+    checkFeatureLevel(batch);
     DirectoryResults results = redundancyCheck.executePermitted(batch, this::executeBatch);
     backups.recordBatch(batch, results);
     return results;
@@ -144,6 +146,18 @@ final class DirectoryService implements Closeable {
       throw new IOException("a state transfer applied the batch, so its results are unknown");
     }
     return results;
+  }
+
+  private void checkFeatureLevel(DirectoryBatch batch) throws IOException {
+    if (batch.getCommandsList().stream().anyMatch(DirectoryCommands::needsUpgradedMembers)) {
+      // A follower redirects the caller here, and a new leader has applied the latest level.
+      log.awaitReadIndex();
+      if (log.getStatus().featureLevel() < FeatureLevel.RELEASE_0_4) {
+        throw new RpcException(
+            Status.INVALID,
+            "every member of the directory must run version 0.4.0; finish the upgrade first");
+      }
+    }
   }
 
   /** Only the logs of version 0.1.0 remove a namespace by this command. */

@@ -123,6 +123,11 @@ record RedundancyCheck(DirectoryStore store, HeartbeatRegistry heartbeats, RpcCl
     if (command.hasBeginMove()) {
       return List.of(command.getBeginMove().getDestination());
     }
+    if (command.hasStartPlan()) {
+      return command.getStartPlan().getDrainsList().stream()
+          .flatMap(start -> start.getDestinationsList().stream())
+          .toList();
+    }
     return command.hasStartDrain()
         ? command.getStartDrain().getDestinationsList()
         : command.getUpdateDrain().getDestinationsList();

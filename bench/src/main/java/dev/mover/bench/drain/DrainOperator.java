@@ -2,7 +2,6 @@ package dev.mover.bench.drain;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.cli.api.ApiClient;
-import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -19,16 +18,15 @@ final class DrainOperator implements AutoCloseable {
 
   DrainOperator(ApiClient api, List<String> namespaces) throws IOException {
     this.api = api;
-    // Other shards end their reference window at this, and no drain fills another's source.
+    // Other shards end their reference window when the sources close.
     for (String namespace : namespaces) {
       var _ = api.post(ApiClient.formatItemPath("/namespaces", namespace) + "/close");
     }
-    ParallelTasks.runAll(
-        namespaces,
-        namespaces.size(),
-        namespace -> {
-          var _ = api.post("/drains", Map.of("namespace", namespace));
-        });
+    // Earlier releases have only the route for one namespace.
+    var _ =
+        namespaces.size() == 1
+            ? api.post("/drains", Map.of("namespace", namespaces.getFirst()))
+            : api.post("/drain-plans", Map.of("namespaces", namespaces));
     sweepThread = Thread.ofPlatform().name("sweeps").daemon().start(this::repeatSweeps);
   }
 

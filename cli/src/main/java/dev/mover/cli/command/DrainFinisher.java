@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.api.ApiException;
 import dev.mover.cli.output.Output;
+import dev.mover.runtime.time.Deadline;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -33,8 +34,7 @@ final class DrainFinisher {
 
   private final ApiClient client;
   private final Output output;
-  private final @Nullable Duration timeout;
-  private final Stopwatch sinceStart = Stopwatch.createStarted();
+  private final Deadline deadline;
   private final Stopwatch sinceSweep = Stopwatch.createUnstarted();
   private final Stopwatch sinceProgress = Stopwatch.createStarted();
   private long oldCopyCount;
@@ -45,24 +45,16 @@ final class DrainFinisher {
   private @Nullable Thread sweepThread;
   private @Nullable List<String> reportedKinds;
 
-  DrainFinisher(ApiClient client, Output output, @Nullable Duration timeout) {
+  DrainFinisher(ApiClient client, Output output, Deadline deadline) {
     this.client = client;
     this.output = output;
-    this.timeout = timeout;
+    this.deadline = deadline;
   }
 
-  void finishDrain(String path) throws IOException {
-    var _ = client.get(path); // Reports a missing drain or gateway without a retry.
-    JsonNode drain =
-        StatusPoller.pollUntil(client, path, this::isFinal, status -> advanceDrain(path, status));
-    DrainReport.printDrain(output, drain);
-    if (!drain.has("verdict")) {
-      throw new IOException("the gateway reports no status; finish the upgrade first");
-    }
-    if (!drain.path("safeToSwitchOff").asBoolean()) {
-      throw new IOException(
-          (isTimedOut() ? "--timeout has passed; " : "") + drain.path("summary").asText());
-    }
+  /** Returns the last status: the namespace is empty, needs an operator, or the time is over. */
+  JsonNode finishDrain(String path) throws IOException {
+    return StatusPoller.pollUntil(
+        client, path, this::isFinal, status -> advanceDrain(path, status));
   }
 
   private boolean isFinal(JsonNode drain) {
@@ -70,7 +62,7 @@ final class DrainFinisher {
         || drain.path("safeToSwitchOff").asBoolean()
         || drain.path("staysInUse").asBoolean()
         || (needsOperator(drain) && (neededOperator || drain.path("oldCopyCount").asLong() == 0))
-        || isTimedOut();
+        || deadline.isExpired();
   }
 
   private static boolean needsOperator(JsonNode drain) {
@@ -78,10 +70,6 @@ final class DrainFinisher {
     boolean hasAutomaticWork =
         drain.path("state").asText().equals("RUNNING") || kinds.contains("SWEEP_PENDING");
     return !hasAutomaticWork && kinds.stream().anyMatch(FINAL_KINDS::contains);
-  }
-
-  private boolean isTimedOut() {
-    return timeout != null && sinceStart.elapsed().compareTo(timeout) >= 0;
   }
 
   private void advanceDrain(String path, JsonNode drain) {
@@ -106,7 +94,7 @@ final class DrainFinisher {
     }
     do {
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
-    } while (!isTimedOut()
+    } while (!deadline.isExpired()
         && !isSweepDue(kinds)
         && !mayHaveChanged(path, drain.path("changeToken")));
   }

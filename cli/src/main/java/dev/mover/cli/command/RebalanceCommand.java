@@ -1,6 +1,7 @@
 package dev.mover.cli.command;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.mover.cli.BaseCommand;
 import dev.mover.cli.Converters;
 import dev.mover.runtime.text.Sizes;
@@ -14,16 +15,31 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "rebalance",
-    description = "Move part of a namespace to less full ones. The 'drain' commands control it.")
+    description =
+        "Move part of a namespace to less full or less busy ones. The 'drain' commands control it.")
 final class RebalanceCommand extends BaseCommand {
-  @Parameters(paramLabel = "NS")
-  private String namespace = "";
+  enum Criterion {
+    SPACE,
+    LOAD
+  }
+
+  @Parameters(
+      paramLabel = "NS",
+      arity = "0..1",
+      description = "Default: the fullest or busiest namespace.")
+  private @Nullable String namespace;
+
+  @Option(
+      names = "--by",
+      paramLabel = "space|load",
+      description = "What to even out: disk utilization (default), or requests per second.")
+  private Criterion criterion = Criterion.SPACE;
 
   @Option(
       names = "--to",
       split = ",",
       paramLabel = "NS",
-      description = "Destinations (default: every open namespace that is no fuller).")
+      description = "Destinations (default: the least full or least busy namespaces).")
   private @Nullable List<String> destinations;
 
   @Option(
@@ -50,22 +66,29 @@ final class RebalanceCommand extends BaseCommand {
                 limits
                     .toRequestFields()
                     .add("namespace", namespace)
+                    .add("by", criterion == Criterion.SPACE ? null : "load")
                     .add("to", destinations)
                     .add("sizeBytes", sizeBytes)
                     .add("dryRun", dryRun)
                     .toMap());
     if (result.hasNonNull("drain")) {
-      DrainCommands.printDrain(connect(), getOutput(), result.get("drain"), wait);
+      DrainCommands.printStatus(connect(), getOutput(), result.get("drain"), wait);
       return;
     }
-    JsonNode plan = result.path("plan");
+    ObjectNode plan = result.withObjectProperty("plan").set("resources", result.get("resources"));
     getOutput().printDetails(plan);
     if (!plan.path("fits").asBoolean()) {
       throw new IOException(
-          "the rebalance of " + namespace + " does not fit: " + plan.path("detail").asText());
+          "the rebalance of "
+              + plan.path("namespace").asText()
+              + " does not fit: "
+              + plan.path("detail").asText());
     }
     long targetBytes = result.path("targetBytes").asLong();
-    if (plan.path("resourceCount").asLong() == 0) {
+    if (plan.path("resourceCount").asLong() == 0 && criterion == Criterion.LOAD) {
+      getOutput()
+          .printNotice("Nothing to move: no move would lower the highest request rate by 20%.");
+    } else if (plan.path("resourceCount").asLong() == 0) {
       getOutput()
           .printNotice(
               targetBytes == 0

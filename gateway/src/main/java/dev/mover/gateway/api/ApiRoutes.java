@@ -12,6 +12,7 @@ import dev.mover.gateway.api.cluster.NodeRoutes;
 import dev.mover.gateway.api.divergence.DivergenceRoutes;
 import dev.mover.gateway.api.drain.DrainInspector;
 import dev.mover.gateway.api.drain.DrainRoutes;
+import dev.mover.gateway.api.drain.DrainStarter;
 import dev.mover.gateway.api.drain.RebalanceRoutes;
 import dev.mover.gateway.api.move.MoveRoutes;
 import dev.mover.gateway.api.request.ApiRoute;
@@ -53,6 +54,7 @@ public record ApiRoutes(
   public List<ApiRoute> createRoutes(GatewayMetrics metrics) {
     Coordinators coordinators = new Coordinators(client, topology, directory);
     DrainInspector drains = new DrainInspector(directory, topology, coordinators);
+    DrainStarter starter = new DrainStarter(directory, cache, topology, coordinators);
     AuditRecorder recorder = audit.withReplicator(new AuditReplicator(client, topology));
     return Stream.of(
             new CreateRoutes(new ResourceCreator(directory, topology), router).getRoutes(),
@@ -65,9 +67,9 @@ public record ApiRoutes(
             new PurgeRoutes(directory, topology, recorder, coordinators).getRoutes(),
             new FeedRoutes(directory, topology).getRoutes(),
             new MoveRoutes(directory, topology, coordinators).getRoutes(),
-            new DrainRoutes(directory, cache, coordinators, drains).getRoutes(),
+            new DrainRoutes(starter, drains).getRoutes(),
             new DivergenceRoutes(directory, topology, router).getRoutes(),
-            new RebalanceRoutes(directory, topology, drains).getRoutes(),
+            new RebalanceRoutes(starter, drains).getRoutes(),
             new SweepRoutes(directory, recorder, coordinators).getRoutes(),
             new MonitoringRoutes(client, directory, topology, metrics).getRoutes(),
             new NamespaceRoutes(directory, topology, coordinators).getRoutes(),

@@ -26,6 +26,7 @@ public final class DirectoryCommands {
     return switch (command.getOperationCase()) {
       case BEGIN_MOVE -> command.getBeginMove().getDrainId().isEmpty();
       case START_DRAIN,
+          START_PLAN,
           BEGIN_RENAME,
           ROTATE_NAMES,
           RELIST_COPY,
@@ -69,6 +70,13 @@ public final class DirectoryCommands {
     };
   }
 
+  /** Returns whether a member of version 0.3.0 would halt on {@code command}, or misapply it. */
+  public static boolean needsUpgradedMembers(DirectoryCommand command) {
+    return command.hasStartPlan()
+        || command.getUpdateDrain().hasWindow()
+        || command.getUpdateDrain().getResetsRateBaseline();
+  }
+
   public static DirectoryCommand createGatewayRegistration(String nodeId) {
     return DirectoryCommand.newBuilder()
         .setRegisterGateway(DirectoryCommand.Gateway.newBuilder().setNodeId(nodeId))
@@ -83,6 +91,7 @@ public final class DirectoryCommands {
         || command.hasDeclareLost()
         || command.hasRecoverResource()
         || command.hasStartDrain()
+        || command.hasStartPlan()
         || command.hasUpdateDrain()
         || command.hasFinishRebuild()
         || command.hasSetNamespaceState();

@@ -194,6 +194,7 @@ public final class DirectoryStateMachine {
       case RECORD_DELETED -> resources.recordDeleted(command);
       case RECORD_DIVERGED -> resources.recordDiverged(command);
       case START_DRAIN -> drains.startDrain(command);
+      case START_PLAN -> drains.startPlan(command);
       case UPDATE_DRAIN -> drains.updateDrain(command);
       case FAIL_DRAIN_RESOURCE -> drains.failResource(command.getFailDrainResource());
       case REGISTER_NAMESPACE -> incarnations.registerNamespace(command);

@@ -5,18 +5,23 @@ import static dev.mover.protocol.directory.GuardException.requireFound;
 import static dev.mover.protocol.directory.GuardException.requireIdentifier;
 import static dev.mover.protocol.directory.Table.joinKey;
 
+import dev.mover.protocol.DailyWindow;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryCommand.ConfirmDrain;
 import dev.mover.protocol.DirectoryCommand.FailDrainResource;
 import dev.mover.protocol.DirectoryCommand.StartDrain;
+import dev.mover.protocol.DirectoryCommand.StartPlan;
 import dev.mover.protocol.DirectoryCommand.UpdateDrain;
 import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.DrainRecord.State;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.ResourceRecord;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * The commands that control a drain. {@link DrainProgress} makes it COMPLETED or FAILED.
@@ -48,9 +53,36 @@ final class DrainTransitions {
 
   void startDrain(DirectoryCommand command) throws GuardException {
     StartDrain start = command.getStartDrain();
-    if (tables.drainNamespaces.contains(start.getDrainId())) {
+    if (!tables.drainNamespaces.contains(start.getDrainId())) {
+      addDrain(command, createDrain(command, start, Set.of(start.getNamespace())), start);
+    }
+  }
+
+  void startPlan(DirectoryCommand command) throws GuardException {
+    StartPlan plan = command.getStartPlan();
+    require(plan.getDrainsCount() > 0, "the plan lists no namespace");
+    String planId = plan.getDrains(0).getDrainId();
+    if (tables.drainNamespaces.contains(planId)) {
       return;
     }
+    Set<String> sources = new TreeSet<>();
+    for (StartDrain start : plan.getDrainsList()) {
+      require(
+          sources.add(start.getNamespace()), "namespace %s is listed twice", start.getNamespace());
+    }
+    List<DrainRecord.Builder> drains = new ArrayList<>();
+    for (StartDrain start : plan.getDrainsList()) {
+      DrainRecord.Builder drain =
+          createDrain(command, start, sources).setPlanId(planId).setPlanIndex(drains.size());
+      replaceWindow(drain, plan.getWindow());
+      drains.add(drain);
+    }
+    drains.forEach(drain -> addDrain(command, drain, plan.getDrains(drain.getPlanIndex())));
+  }
+
+  /** Checks every guard, and writes nothing. {@code sources} are drained together. */
+  private DrainRecord.Builder createDrain(
+      DirectoryCommand command, StartDrain start, Set<String> sources) throws GuardException {
     String namespace = namespaces.requireNamespace(start.getNamespace()).getName();
     NamespaceTransitions.requireNormal(tables.namespaces.get(namespace));
     requireIdentifier("drain id", start.getDrainId());
@@ -70,28 +102,41 @@ final class DrainTransitions {
             .setId(start.getDrainId())
             .setNamespace(namespace)
             .addAllDestinations(start.getDestinationsList())
-            .setConcurrency(getConcurrency(command))
+            .setConcurrency(getConcurrency(command, start))
             .setMaxBytesPerSecond(start.getMaxBytesPerSecond())
             .setPlannedBytes(start.getPlannedBytes())
-            .setNeedsConfirmation(start.getNeedsConfirmation() && start.getResourceIdsCount() == 0)
+            .setNeedsConfirmation(
+                (start.getNeedsConfirmation() || command.hasStartPlan())
+                    && start.getResourceIdsCount() == 0)
             .setPartial(start.getResourceIdsCount() > 0)
             .setStartedAtMillis(command.getTimeMillis());
     requireValidLimits(drain);
-    requireValidDestinations(drain);
+    requireValidDestinations(drain, sources);
+    return drain;
+  }
 
-    tables.drainNamespaces.put(drain.getId(), namespace);
+  private void addDrain(DirectoryCommand command, DrainRecord.Builder drain, StartDrain start) {
+    tables.drainNamespaces.put(drain.getId(), drain.getNamespace());
     replaceTargets(drain, start.getResourceIdsList());
     runDrain(drain);
     putDrain(command, "drain.start", drain);
   }
 
-  private static int getConcurrency(DirectoryCommand command) {
-    if (command.getStartDrain().getConcurrency() != 0) {
-      return command.getStartDrain().getConcurrency();
+  private static int getConcurrency(DirectoryCommand command, StartDrain start) {
+    if (start.getConcurrency() != 0) {
+      return start.getConcurrency();
     }
     return command.getFeatureLevel() >= FeatureLevel.RELEASE_0_4
         ? Moves.DEFAULT_DRAIN_CONCURRENCY
         : Moves.RELEASE_0_3_DRAIN_CONCURRENCY;
+  }
+
+  private static void replaceWindow(DrainRecord.Builder drain, DailyWindow window) {
+    if (window.getStartMinute() == window.getEndMinute()) {
+      drain.clearWindow();
+    } else {
+      drain.setWindow(window);
+    }
   }
 
   void updateDrain(DirectoryCommand command) throws GuardException {
@@ -106,6 +151,10 @@ final class DrainTransitions {
         namespace);
     if (update.hasPlannedBytes() && command.getFeatureLevel() >= FeatureLevel.RELEASE_0_4) {
       tables.drains.put(namespace, drain.setPlannedBytes(update.getPlannedBytes()).build());
+      return;
+    }
+    if (update.getResetsRateBaseline()) {
+      tables.drains.put(namespace, resetRateBaseline(command, drain).build());
       return;
     }
     UpdateDrain.Action action = update.getAction();
@@ -170,7 +219,11 @@ final class DrainTransitions {
     requireValidLimits(drain);
     if (update.getReplaceDestinations()) {
       requireValidDestinations(
-          drain.clearDestinations().addAllDestinations(update.getDestinationsList()));
+          drain.clearDestinations().addAllDestinations(update.getDestinationsList()),
+          Set.of(drain.getNamespace()));
+    }
+    if (update.hasWindow()) {
+      replaceWindow(drain, update.getWindow());
     }
   }
 
@@ -212,13 +265,18 @@ final class DrainTransitions {
         .forEach(moves::requestCancellation);
   }
 
-  private void putDrain(DirectoryCommand command, String action, DrainRecord.Builder drain) {
+  private static DrainRecord.Builder resetRateBaseline(
+      DirectoryCommand command, DrainRecord.Builder drain) {
     drain
         .getRateBaselineBuilder()
         .setTimeMillis(command.getTimeMillis())
         .setMovedCount(drain.getMovedCount())
         .setCopiedBytes(drain.getMovedBytes() + command.getUpdateDrain().getActiveBytes());
-    tables.drains.put(drain.getNamespace(), drain.build());
+    return drain;
+  }
+
+  private void putDrain(DirectoryCommand command, String action, DrainRecord.Builder drain) {
+    tables.drains.put(drain.getNamespace(), resetRateBaseline(command, drain).build());
     progress.markChanged(drain.getNamespace());
     tables.appendEvent(
         command,
@@ -229,13 +287,17 @@ final class DrainTransitions {
             + " concurrency="
             + drain.getConcurrency()
             + " maxBytesPerSecond="
-            + drain.getMaxBytesPerSecond());
+            + drain.getMaxBytesPerSecond()
+            + (drain.hasWindow() ? " window=" + DailyWindows.formatWindow(drain.getWindow()) : ""));
   }
 
-  private void requireValidDestinations(DrainRecord.Builder drain) throws GuardException {
-    String source = drain.getNamespace();
+  private void requireValidDestinations(DrainRecord.Builder drain, Set<String> sources)
+      throws GuardException {
     for (String destination : drain.getDestinationsList()) {
-      require(!destination.equals(source), "namespace %s cannot be drained into itself", source);
+      require(
+          !sources.contains(destination),
+          "namespace %s cannot be drained into itself",
+          destination);
       namespaces.requireOpen(destination);
     }
     require(
@@ -243,9 +305,9 @@ final class DrainTransitions {
             .anyMatch(
                 other ->
                     other.getState() == NamespaceRecord.State.OPEN
-                        && !other.getName().equals(source)),
+                        && !sources.contains(other.getName())),
         "no namespace other than %s accepts placement",
-        source);
+        String.join(", ", sources));
   }
 
   private static void requireValidLimits(DrainRecord.Builder drain) throws GuardException {

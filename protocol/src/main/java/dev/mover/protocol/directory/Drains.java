@@ -12,6 +12,11 @@ public final class Drains {
         || drain.getState() == DrainRecord.State.PAUSED;
   }
 
+  /** Returns whether {@code drain} empties its namespace, or has done so. */
+  public static boolean isRetirement(DrainRecord drain) {
+    return !drain.getPartial() && drain.getState() != DrainRecord.State.CANCELLED;
+  }
+
   /** Returns whether only the evidence from the namespace's own log and disks is missing. */
   public static boolean awaitsConfirmation(DrainRecord drain) {
     return isUnfinished(drain)

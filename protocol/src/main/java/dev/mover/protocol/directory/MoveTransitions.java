@@ -61,7 +61,9 @@ final class MoveTransitions {
     ResourceRecord resource =
         requireFound(
             tables.resources.find(begin.getResourceId()), "resource", begin.getResourceId());
-    requireMovable(resource, begin);
+    boolean reservesSpace =
+        command.getFeatureLevel() >= FeatureLevel.RELEASE_0_4 && begin.hasMaxAllocatedBytes();
+    requireMovable(resource, begin, reservesSpace);
     if (DirectoryCommands.hasRevisedRules(command) && !isRecovery) {
       NamespaceRecord source = tables.namespaces.get(resource.getRoute().getNamespace());
       // A drain's move waits instead, because a namespace that is only LOST may return.
@@ -90,6 +92,7 @@ final class MoveTransitions {
             .setDestination(destination)
             .setState(begin.getDrainId().isEmpty() ? State.QUEUED : State.COPYING)
             .setHold(begin.getHold())
+            .setReservedBytes(reservesSpace ? begin.getSizeBytes() : 0)
             .setDrainId(begin.getDrainId())
             .setCreatedAtMillis(command.getTimeMillis());
     if (command.getFeatureLevel() >= FeatureLevel.RELEASE_0_4 && begin.getSizeBytes() > 0) {
@@ -104,7 +107,8 @@ final class MoveTransitions {
     }
   }
 
-  private void requireMovable(ResourceRecord resource, BeginMove begin) throws GuardException {
+  private void requireMovable(ResourceRecord resource, BeginMove begin, boolean reservesSpace)
+      throws GuardException {
     String name = resource.getName();
     Route source = resource.getRoute();
     requireIdentifier("move id", begin.getMoveId());
@@ -127,7 +131,13 @@ final class MoveTransitions {
         "%s is already in namespace %s",
         name,
         source.getNamespace());
-    namespaces.requireOpen(begin.getDestination());
+    NamespaceRecord destination = namespaces.requireOpen(begin.getDestination());
+    require(
+        !reservesSpace
+            || destination.getArrivedBytes() + destination.getReservedBytes() + begin.getSizeBytes()
+                <= begin.getMaxAllocatedBytes(),
+        "other moves have reserved the free space of namespace %s",
+        destination.getName());
     require(
         !tables.listUnreadNamespaces().contains(source.getNamespace()),
         "%s",

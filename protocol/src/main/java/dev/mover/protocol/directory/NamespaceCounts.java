@@ -10,15 +10,23 @@ import java.util.TreeMap;
 
 /** Accumulates what records contribute to the counts of namespaces, with a sign of 1 or -1. */
 final class NamespaceCounts {
-  private record Delta(int resources, int copies, int inboundMoves, int retiringMoves) {
-    static final Delta ZERO = new Delta(0, 0, 0, 0);
+  private record Delta(
+      int resources,
+      int copies,
+      int inboundMoves,
+      int retiringMoves,
+      long reservedBytes,
+      long arrivedBytes) {
+    static final Delta ZERO = new Delta(0, 0, 0, 0, 0, 0);
 
     Delta add(Delta other) {
       return new Delta(
           resources + other.resources,
           copies + other.copies,
           inboundMoves + other.inboundMoves,
-          retiringMoves + other.retiringMoves);
+          retiringMoves + other.retiringMoves,
+          reservedBytes + other.reservedBytes,
+          arrivedBytes + other.arrivedBytes);
     }
   }
 
@@ -28,15 +36,18 @@ final class NamespaceCounts {
     for (CopyLocation copy : resource.getCopiesList()) {
       addDelta(
           copy.getRoute(),
-          new Delta(copy.getRole() == CopyLocation.Role.CURRENT ? sign : 0, sign, 0, 0));
+          new Delta(copy.getRole() == CopyLocation.Role.CURRENT ? sign : 0, sign, 0, 0, 0, 0));
     }
   }
 
   void addMove(MoveRecord move, int sign) {
     if (Moves.isOpen(move)) {
-      addDelta(move.getDestination(), new Delta(0, 0, sign, 0));
+      addDelta(move.getDestination(), new Delta(0, 0, sign, 0, sign * move.getReservedBytes(), 0));
     } else if (Moves.isUnfinished(move)) {
-      addDelta(move.getSource(), new Delta(0, 0, 0, sign));
+      addDelta(move.getSource(), new Delta(0, 0, 0, sign, 0, 0));
+    }
+    if (move.getCommitted()) {
+      addDelta(move.getDestination(), new Delta(0, 0, 0, 0, 0, sign * move.getReservedBytes()));
     }
   }
 
@@ -52,6 +63,8 @@ final class NamespaceCounts {
                   .setCopyCount(namespace.getCopyCount() + delta.copies())
                   .setInboundMoveCount(namespace.getInboundMoveCount() + delta.inboundMoves())
                   .setRetiringMoveCount(namespace.getRetiringMoveCount() + delta.retiringMoves())
+                  .setReservedBytes(namespace.getReservedBytes() + delta.reservedBytes())
+                  .setArrivedBytes(namespace.getArrivedBytes() + delta.arrivedBytes())
                   .build());
         });
   }

@@ -63,12 +63,14 @@ final class NamespaceTransitions {
         Namespaces.describeCondition(namespace));
   }
 
-  void requireOpen(String name) throws GuardException {
+  /** Returns the namespace. */
+  NamespaceRecord requireOpen(String name) throws GuardException {
     NamespaceRecord namespace = requireNamespace(name);
     requireNormal(namespace);
     require(
         namespace.getState() == State.OPEN,
         "namespace %s is closed to placement; `namespace open` reopens it",
         name);
+    return namespace;
   }
 }

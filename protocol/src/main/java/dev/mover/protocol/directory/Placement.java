@@ -95,8 +95,17 @@ public final class Placement {
    * inodes for another copy.
    */
   public Optional<String> chooseNamespace(long sizeBytes, Predicate<String> eligible) {
+    return chooseForCopies(sizeBytes, 1, eligible);
+  }
+
+  /**
+   * Like {@link #chooseNamespace}, for {@code copyCount} copies with {@code sizeBytes} together.
+   */
+  public Optional<String> chooseForCopies(
+      long sizeBytes, int copyCount, Predicate<String> eligible) {
     return chooseCandidate(
         sizeBytes,
+        copyCount,
         candidate ->
             eligible.test(candidate.name)
                 ? candidate.getPendingCount() + 1
@@ -108,15 +117,16 @@ public final class Placement {
    * A backlog includes the new copy, and is infinite for a namespace that is not eligible.
    */
   public Optional<String> chooseByBacklog(long sizeBytes, ToDoubleFunction<String> backlogs) {
-    return chooseCandidate(sizeBytes, candidate -> backlogs.applyAsDouble(candidate.name));
+    return chooseCandidate(sizeBytes, 1, candidate -> backlogs.applyAsDouble(candidate.name));
   }
 
-  private Optional<String> chooseCandidate(long sizeBytes, ToDoubleFunction<Candidate> backlogs) {
+  private Optional<String> chooseCandidate(
+      long sizeBytes, int copyCount, ToDoubleFunction<Candidate> backlogs) {
     double minCost = Double.POSITIVE_INFINITY;
     for (Candidate candidate : candidates) {
       boolean fits =
           candidate.usableBytes > sizeBytes
-              && candidate.getPendingCount() < candidate.freeReplicaCount;
+              && candidate.getPendingCount() + copyCount <= candidate.freeReplicaCount;
       double load = 1 + candidate.status.getWritesPerSecond() / referenceWritesPerSecond;
       candidate.cost =
           fits
@@ -136,7 +146,7 @@ public final class Placement {
       return Optional.empty();
     }
     chosen.usableBytes -= sizeBytes;
-    chosen.chosenCount++;
+    chosen.chosenCount += copyCount;
     return Optional.of(chosen.name);
   }
 }

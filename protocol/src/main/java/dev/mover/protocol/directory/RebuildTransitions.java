@@ -55,15 +55,20 @@ final class RebuildTransitions {
     }
     for (DrainRecord drain : tables.drains.listAll("")) {
       if (!drain.getPartial() && drain.getState() != DrainRecord.State.COMPLETED) {
-        configuration
-            .addDrainsBuilder()
+        DrainRecord.Builder backup = configuration.addDrainsBuilder();
+        backup
             .setId(drain.getId())
             .setNamespace(drain.getNamespace())
             .setState(drain.getState())
             .addAllDestinations(drain.getDestinationsList())
             .setConcurrency(drain.getConcurrency())
             .setMaxBytesPerSecond(drain.getMaxBytesPerSecond())
+            .setPlanId(drain.getPlanId())
+            .setPlanIndex(drain.getPlanIndex())
             .setStartedAtMillis(drain.getStartedAtMillis());
+        if (drain.hasWindow()) {
+          backup.setWindow(drain.getWindow());
+        }
       }
     }
     for (String moveId : tables.moveIndex.listAll(IndexKeys.REQUESTED_MOVES)) {
@@ -260,6 +265,8 @@ final class RebuildTransitions {
         .setCopyCount(counts.getCopyCount())
         .setInboundMoveCount(counts.getInboundMoveCount())
         .setRetiringMoveCount(counts.getRetiringMoveCount())
+        .setReservedBytes(counts.getReservedBytes())
+        .setArrivedBytes(counts.getArrivedBytes())
         .build();
   }
 }

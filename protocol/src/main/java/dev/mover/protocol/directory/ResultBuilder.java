@@ -58,6 +58,7 @@ final class ResultBuilder {
       case SET_NAMESPACE_STATE -> addNamespace(command.getSetNamespaceState().getNamespace());
       case RESTORE_RESOURCE -> addResource(command.getRestoreResource().getResource().getId());
       case BEGIN_REBUILD,
+          START_PLAN,
           FINISH_REBUILD,
           RECORD_RECONCILIATION,
           ROTATE_NAMES,

@@ -37,12 +37,14 @@ public record Blocker(
     KEPT_BY_SWEEP,
     UNEXPLAINED_DATA,
     NO_EVIDENCE,
+    WINDOW_CLOSED,
+    QUEUED_IN_PLAN,
     SWEEP_PENDING,
     RETENTION;
 
     /** Returns whether the cause ends with time, even if the operator does nothing. */
     boolean isTemporary() {
-      return this == SWEEP_PENDING || this == RETENTION;
+      return compareTo(WINDOW_CLOSED) >= 0;
     }
   }
 

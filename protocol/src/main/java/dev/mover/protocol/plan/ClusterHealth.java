@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * What the members' reports say against each namespace. It may be stale, so it only postpones a
@@ -47,6 +48,14 @@ public final class ClusterHealth {
   /** Returns whether a member has reported that its group uses {@code level} or a higher one. */
   boolean hasFeatureLevel(String namespace, int level) {
     return featureLevels.getOrDefault(namespace, 0) >= level;
+  }
+
+  /** Returns the namespaces that report a lower feature level than {@code source}. */
+  static Set<String> listOlderNames(List<NamespaceStatus> namespaces, String source) {
+    Map<String, Integer> levels = new ClusterHealth(namespaces).featureLevels;
+    int sourceLevel = levels.getOrDefault(source, 0);
+    levels.values().removeIf(level -> level == 0 || level >= sourceLevel);
+    return levels.keySet();
   }
 
   /** Returns why {@code namespace} cannot commit. */

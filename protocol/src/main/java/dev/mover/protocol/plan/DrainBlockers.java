@@ -4,12 +4,14 @@ import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyLocation;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DrainRecord;
+import dev.mover.protocol.LiveDrain;
 import dev.mover.protocol.LiveMove;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.SweptCopy;
+import dev.mover.protocol.directory.DailyWindows;
 import dev.mover.protocol.directory.Drains;
 import dev.mover.protocol.directory.Namespaces;
 import dev.mover.protocol.directory.Resources;
@@ -87,6 +89,8 @@ final class DrainBlockers {
       addBlocker(new Blocker(Kind.DRAIN_PAUSED, "the drain is paused", resume));
     } else if (drain.getState() == DrainRecord.State.FAILED) {
       addFailures(resume);
+    } else if (drain.getState() == DrainRecord.State.RUNNING && drain.getRemainingCount() > 0) {
+      addWaits();
     }
     if (Drains.isUnfinished(drain) || drain.getState() == DrainRecord.State.FAILED) {
       addDestinationBlockers();
@@ -97,6 +101,18 @@ final class DrainBlockers {
         .forEach(warning -> addBlocker(describeNonConvergence(warning)));
     for (MoveRecord move : observation.moves()) {
       describeMove(move).ifPresent(blocker -> addBlocker(blocker, move.getResourceName()));
+    }
+  }
+
+  private void addWaits() {
+    if (!DailyWindows.isOpen(drain.getWindow(), observation.nowMillis())) {
+      String window = DailyWindows.formatWindow(drain.getWindow());
+      addBlocker(
+          new Blocker(Kind.WINDOW_CLOSED, "moves start only within " + window + " UTC", null));
+    } else if (observation.liveDrain().getLimit() == LiveDrain.Limit.PLAN) {
+      addBlocker(
+          new Blocker(
+              Kind.QUEUED_IN_PLAN, "earlier drains of the plan occupy the destinations", null));
     }
   }
 
@@ -177,15 +193,44 @@ final class DrainBlockers {
       }
       blocker.ifPresent(this::addBlocker);
     }
-    if (!hasDestination && !isExplained) {
+    boolean lacksSpace =
+        drain.getState() == DrainRecord.State.FAILED
+            && observation.failures().stream()
+                .anyMatch(
+                    failure -> failure.getReason().startsWith(DrainScheduler.NO_SPACE_REASON));
+    Optional<Blocker> alternative =
+        hasDestination && !lacksSpace ? Optional.empty() : describeOtherDestinations();
+    alternative.ifPresent(this::addBlocker);
+    if (!hasDestination && !isExplained && alternative.isEmpty()) {
       addBlocker(
           new Blocker(
               Kind.NO_DESTINATION,
-              "no destination accepts placement. Open one, or start a new namespace",
-              requested.isEmpty()
-                  ? null
-                  : "mover namespace open " + requested.getFirst().getName()));
+              "no destination accepts placement. Open one that stays in use, or start a new namespace",
+              requested.stream()
+                  .map(NamespaceRecord::getName)
+                  .filter(other -> !observation.retiredNames().contains(other))
+                  .findFirst()
+                  .map(other -> "mover namespace open " + other)
+                  .orElse(null)));
     }
+  }
+
+  /** Returns a blocker if {@code --to} excludes namespaces that accept placement. */
+  private Optional<Blocker> describeOtherDestinations() {
+    List<String> openNames =
+        DrainScheduler.listPermitted(observation.namespaces(), name, List.of()).stream()
+            .map(status -> status.getRecord().getName())
+            .filter(other -> health.findOutage(other).isEmpty())
+            .toList();
+    if (drain.getDestinationsCount() == 0 || drain.getDestinationsList().containsAll(openNames)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Blocker(
+            Kind.NO_DESTINATION,
+            "--to restricts the drain to %s, which cannot take its resources"
+                .formatted(String.join(", ", drain.getDestinationsList())),
+            "mover drain update " + name + " --to " + String.join(",", openNames)));
   }
 
   private void addEvidenceBlockers() {

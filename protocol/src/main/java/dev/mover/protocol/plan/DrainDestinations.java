@@ -1,12 +1,15 @@
 package dev.mover.protocol.plan;
 
-import dev.mover.protocol.MoveProgress;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceStatus;
+import dev.mover.protocol.directory.Placement;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * The backlog of each destination of a drain: its inbound moves, those of other drains and of
@@ -42,6 +45,9 @@ final class DrainDestinations {
   /** Request rates far below this one have little effect on the backlog. */
   private static final double BASE_REQUESTS_PER_SECOND = 20;
 
+  /** A report of free space lacks the moves that were committed during this many refreshes. */
+  private static final int UNREPORTED_REFRESH_COUNT = 4;
+
   private static final class Load {
     long moveCount;
     long sizeBytes;
@@ -70,6 +76,15 @@ final class DrainDestinations {
 
     /** Those of the resources that the drain has assigned. Reports show them only much later. */
     double requestsPerSecond;
+
+    /** The space that is left to drains with fewer destinations. */
+    long claimedBytes;
+
+    // The record's `arrived_bytes`: now, and at the latest refreshes, oldest first.
+    long arrivedBytes = -1;
+    final Deque<Long> earlierArrivedBytes = new ArrayDeque<>();
+
+    long maxAllocatedBytes;
   }
 
   private final Map<String, Destination> destinations = new HashMap<>();
@@ -107,6 +122,9 @@ final class DrainDestinations {
         latenciesMicros.length == 0 ? 0 : latenciesMicros[(latenciesMicros.length - 1) / 2];
     for (NamespaceStatus status : permitted) {
       Destination destination = getDestination(status.getRecord().getName());
+      destination.arrivedBytes = status.getRecord().getArrivedBytes();
+      destination.maxAllocatedBytes =
+          getReportedArrivedBytes(destination) + Placement.getUsableBytes(status);
       destination.memberCount = status.getRecord().getMembersCount();
       destination.latencyRatio =
           Math.clamp(
@@ -114,6 +132,23 @@ final class DrainDestinations {
               1,
               MAX_RATIO);
     }
+  }
+
+  /** A rebuilt directory counts from 0. */
+  private static long getReportedArrivedBytes(Destination destination) {
+    return Math.min(
+        destination.arrivedBytes,
+        Objects.requireNonNullElse(destination.earlierArrivedBytes.peekFirst(), Long.MAX_VALUE));
+  }
+
+  /** Returns the limit for a BeginMove, as of the last {@link #refreshStatuses}. */
+  long getMaxAllocatedBytes(String namespace) {
+    return getDestination(namespace).maxAllocatedBytes;
+  }
+
+  void setClaims(Map<String, Long> claimedBytesByName) {
+    destinations.values().forEach(destination -> destination.claimedBytes = 0);
+    claimedBytesByName.forEach((name, bytes) -> getDestination(name).claimedBytes = bytes);
   }
 
   int getPermittedCount() {
@@ -137,16 +172,21 @@ final class DrainDestinations {
   void refreshOtherMoves(List<MoveRecord> moves) {
     for (Destination destination : destinations.values()) {
       destination.other = new Load();
+      if (destination.arrivedBytes >= 0) {
+        destination.earlierArrivedBytes.addLast(destination.arrivedBytes);
+      }
+      if (destination.earlierArrivedBytes.size() > UNREPORTED_REFRESH_COUNT) {
+        destination.earlierArrivedBytes.removeFirst();
+      }
       destination.smallLogRatio *= SLOWNESS_DECAY_PER_REFRESH;
       destination.largeLogRatio *= SLOWNESS_DECAY_PER_REFRESH;
       destination.leftOutFraction *= SLOWNESS_DECAY_PER_REFRESH;
     }
     for (MoveRecord move : moves) {
-      MoveProgress progress = move.getProgress();
-      long remainingBytes = Math.max(0, progress.getTotalBytes() - progress.getTransferredBytes());
+      long remainingBytes = SpaceClaims.getRemainingBytes(move);
       getDestination(move.getDestination().getNamespace())
           .other
-          .addMove(1, remainingBytes, remainingBytes);
+          .addMove(1, Math.max(remainingBytes, move.getReservedBytes()), remainingBytes);
     }
   }
 
@@ -212,7 +252,11 @@ final class DrainDestinations {
             status.getRecord().toBuilder()
                 .setInboundMoveCount(destination.own.moveCount + destination.other.moveCount))
         .setFreeBytes(
-            status.getFreeBytes() - destination.own.sizeBytes - destination.other.sizeBytes)
+            status.getFreeBytes()
+                - destination.own.sizeBytes
+                - destination.other.sizeBytes
+                - destination.claimedBytes
+                - (destination.arrivedBytes - getReportedArrivedBytes(destination)))
         .build();
   }
 

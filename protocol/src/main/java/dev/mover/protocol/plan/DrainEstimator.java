@@ -1,184 +1,214 @@
 package dev.mover.protocol.plan;
 
-import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.PlanDrainRequest;
 import dev.mover.protocol.PlanDrainResponse;
 import dev.mover.protocol.directory.Placement;
 import dev.mover.protocol.directory.Redundancy;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
-/** The dry run of a drain: assigns every resource by the drain's rule, and estimates the time. */
+/**
+ * The dry run of a plan of drains: assigns every resource by the drains' rule, in the space that
+ * other work leaves, and estimates the time. Plans once; not thread-safe.
+ */
 public final class DrainEstimator {
+  /** Resources that are placed together. */
+  private record Group(int resourceCount, long sizeBytes) {}
 
-  private static final long ASSUMED_BYTES_PER_SECOND = 200L << 20;
-  private static final long ASSUMED_MOVE_OVERHEAD_MILLIS = 150;
-  private static final int MAX_ASSUMED_CONCURRENCY = 256;
+  /** This many of a source's resources are placed singly, and the rest in this many groups. */
+  private static final int GROUP_COUNT = 1_000;
 
-  /** Keeps the first moments of a drain from dominating its estimate. */
-  private static final double SMOOTHING_MILLIS = 1000;
+  private final PlanDrainRequest request;
+  private final ClusterWork work;
+  private final List<NamespaceStatus> permitted;
+  private final SpaceClaims claims;
+  private final List<Group> groups = new ArrayList<>();
+  private final Map<String, PlanDrainResponse.Source> sourcesByName = new HashMap<>();
+  private boolean isExtrapolated;
 
-  private DrainEstimator() {}
-
-  /** {@code sizesBytes} has the size of one replica of each resource in the drained namespace. */
-  public static PlanDrainResponse planDrain(
-      PlanDrainRequest request, Collection<Long> sizesBytes, List<NamespaceStatus> namespaces) {
-    List<NamespaceStatus> permitted =
+  public DrainEstimator(PlanDrainRequest request, ClusterWork work) {
+    this.request = request;
+    this.work = work;
+    Set<String> sources = Set.copyOf(listSources(request));
+    permitted =
         DrainScheduler.listPermitted(
-            namespaces, request.getNamespace(), request.getDestinationsList());
-    Placement placement = new Placement(permitted);
-    Map<String, LongSummaryStatistics> placed = new HashMap<>();
-    LongSummaryStatistics unplaced = new LongSummaryStatistics();
-    long totalBytes = 0;
-    for (long sizeBytes : sizesBytes.stream().sorted(Comparator.reverseOrder()).toList()) {
-      totalBytes += sizeBytes;
-      placement
-          .chooseNamespace(sizeBytes, _ -> true)
-          .map(name -> placed.computeIfAbsent(name, _ -> new LongSummaryStatistics()))
-          .orElse(unplaced)
-          .accept(sizeBytes);
-    }
-    return PlanDrainResponse.newBuilder()
-        .setResourceCount(sizesBytes.size())
-        .setTotalBytes(totalBytes)
-        .setEstimatedMillis(estimateMillis(request, sizesBytes.size(), totalBytes))
-        .setFits(unplaced.getCount() == 0)
-        .setDetail(
-            describePlan(request, permitted, unplaced) + describeShortages(request, namespaces))
-        .addAllDestinations(
-            permitted.stream().map(status -> describeDestination(status, placed)).toList())
-        .build();
+                work.namespaces(), request.getNamespace(), request.getDestinationsList())
+            .stream()
+            .filter(status -> !sources.contains(status.getRecord().getName()))
+            .toList();
+    claims = createClaims();
   }
 
-  /** Returns whether the destinations have space for all that is on the source's disks. */
-  public static boolean fitsWholeDisk(PlanDrainRequest request, List<NamespaceStatus> namespaces) {
-    Placement placement =
-        new Placement(
-            DrainScheduler.listPermitted(
-                namespaces, request.getNamespace(), request.getDestinationsList()));
-    return namespaces.stream()
-        .anyMatch(
-            source ->
-                source.getRecord().getName().equals(request.getNamespace())
-                    && source.getCapacityBytes() > 0
-                    && placement.hasTotalSpace(
-                        source.getCapacityBytes() - source.getFreeBytes(),
-                        source.getRecord().getResourceCount()));
+  public static List<String> listSources(PlanDrainRequest request) {
+    return Stream.concat(
+            Stream.of(request.getNamespace()), request.getOtherNamespacesList().stream())
+        .toList();
   }
 
-  /** Scales the totals of {@code samplePlan} to {@code resourceCount} resources. */
-  public static PlanDrainResponse extrapolatePlan(
-      PlanDrainResponse samplePlan, long resourceCount) {
-    double factor =
-        Math.max(1, (double) resourceCount / Math.max(1, samplePlan.getResourceCount()));
-    return samplePlan.toBuilder()
-        .setResourceCount(resourceCount)
-        .setTotalBytes(Math.round(factor * samplePlan.getTotalBytes()))
-        .setEstimatedMillis(Math.round(factor * samplePlan.getEstimatedMillis()))
-        .clearDestinations()
-        .build();
+  /** Returns whether the destinations have space for all that is on the sources' disks. */
+  public boolean fitsWholeDisks() {
+    List<NamespaceStatus> sources =
+        listSources(request).stream().flatMap(name -> work.findNamespace(name).stream()).toList();
+    return sources.stream().allMatch(source -> source.getCapacityBytes() > 0)
+        && createPlacement()
+            .hasTotalSpace(
+                sources.stream()
+                    .mapToLong(source -> source.getCapacityBytes() - source.getFreeBytes())
+                    .sum(),
+                sources.stream().mapToLong(source -> source.getRecord().getResourceCount()).sum());
   }
 
   /**
-   * Returns the assumed duration of the remaining work, corrected by the speed of the work done
-   * since the drain's rate baseline.
-   *
-   * @param activeBytes the bytes that the unfinished moves have transferred
+   * Takes the size of one replica of each resource that leaves {@code namespace}, or of a sample of
+   * them if {@code isComplete} is false.
    */
-  public static long estimateRemainingMillis(DrainRecord drain, long activeBytes, long nowMillis) {
-    PlanDrainRequest limits =
-        PlanDrainRequest.newBuilder()
-            .setConcurrency(drain.getConcurrency())
-            .setMaxBytesPerSecond(drain.getMaxBytesPerSecond())
-            .build();
-    DrainRecord.ProgressSample baseline = drain.getRateBaseline();
-    long copiedBytes = Math.min(drain.getPlannedBytes(), drain.getMovedBytes() + activeBytes);
-    long assumedMillis =
-        estimateMillis(
-            limits,
-            drain.getMovedCount() - baseline.getMovedCount(),
-            Math.max(0, copiedBytes - baseline.getCopiedBytes()));
-    long elapsedMillis = Math.max(0, nowMillis - baseline.getTimeMillis());
-    double correction = (elapsedMillis + SMOOTHING_MILLIS) / (assumedMillis + SMOOTHING_MILLIS);
-    long remainingCount = drain.getRemainingCount() - drain.getFailedCount();
-    return Math.round(
-        correction * estimateMillis(limits, remainingCount, drain.getPlannedBytes() - copiedBytes));
+  public void addSource(String namespace, Collection<Long> sizesBytes, boolean isComplete) {
+    List<Long> sorted = sizesBytes.stream().sorted(Comparator.reverseOrder()).toList();
+    for (int start = 0, count; start < sorted.size(); start += count) {
+      count =
+          start < GROUP_COUNT ? 1 : Math.min(sorted.size() - start, sorted.size() / GROUP_COUNT);
+      groups.add(new Group(count, sumSizes(sorted.subList(start, start + count))));
+    }
+    long resourceCount =
+        isComplete
+            ? sorted.size()
+            : work.findNamespace(namespace)
+                .map(status -> status.getRecord().getResourceCount())
+                .orElse(0L);
+    double factor = Math.max(1, (double) resourceCount / Math.max(1, sorted.size()));
+    isExtrapolated |= !isComplete;
+    sourcesByName.put(
+        namespace,
+        PlanDrainResponse.Source.newBuilder()
+            .setNamespace(namespace)
+            .setResourceCount(resourceCount)
+            .setBytes(Math.round(factor * sumSizes(sorted)))
+            .build());
   }
 
-  /** Returns the rate at which bytes have arrived since the baseline of a running drain, or 0. */
-  public static long computeBytesPerSecond(DrainRecord drain, long activeBytes, long nowMillis) {
-    DrainRecord.ProgressSample baseline = drain.getRateBaseline();
-    long copiedBytes = Math.max(0, drain.getMovedBytes() + activeBytes - baseline.getCopiedBytes());
-    double elapsedMillis =
-        Math.max(SMOOTHING_MILLIS, (double) (nowMillis - baseline.getTimeMillis()));
-    return drain.getState() == DrainRecord.State.RUNNING
-        ? Math.round(1000.0 * copiedBytes / elapsedMillis)
-        : 0;
-  }
-
-  private static PlanDrainResponse.Destination describeDestination(
-      NamespaceStatus status, Map<String, LongSummaryStatistics> placed) {
-    String name = status.getRecord().getName();
-    LongSummaryStatistics sizes = placed.getOrDefault(name, new LongSummaryStatistics());
-    return PlanDrainResponse.Destination.newBuilder()
-        .setNamespace(name)
-        .setResourceCount(sizes.getCount())
-        .setBytes(sizes.getSum())
-        .setFreeBytes(status.getFreeBytes())
+  /** Call after {@link #addSource} for every source. */
+  public PlanDrainResponse createPlan() {
+    Map<String, PlanDrainResponse.Destination.Builder> destinations = new LinkedHashMap<>();
+    for (NamespaceStatus status : permitted) {
+      destinations.put(
+          status.getRecord().getName(),
+          PlanDrainResponse.Destination.newBuilder()
+              .setNamespace(status.getRecord().getName())
+              .setFreeBytes(status.getFreeBytes())
+              .setReservedBytes(claims.getClaimedBytes(status)));
+    }
+    PlanDrainResponse.Destination.Builder unplaced = PlanDrainResponse.Destination.newBuilder();
+    Placement placement = createPlacement();
+    groups.sort(Comparator.comparingLong(Group::sizeBytes).reversed());
+    for (Group group : groups) {
+      PlanDrainResponse.Destination.Builder destination =
+          placement
+              .chooseForCopies(group.sizeBytes(), group.resourceCount(), _ -> true)
+              .map(destinations::get)
+              .orElse(unplaced);
+      destination
+          .setResourceCount(destination.getResourceCount() + group.resourceCount())
+          .setBytes(destination.getBytes() + group.sizeBytes());
+    }
+    List<PlanDrainResponse.Destination> placed =
+        destinations.values().stream().map(PlanDrainResponse.Destination.Builder::build).toList();
+    Optional<String> obstacle = describeUnplaced(unplaced).or(() -> describeDisplacement(placed));
+    List<PlanDrainResponse.Source> sources =
+        listSources(request).stream().map(sourcesByName::get).toList();
+    DrainDurations durations = new DrainDurations(work.drains(), work.nowMillis());
+    return PlanDrainResponse.newBuilder()
+        .setResourceCount(
+            sources.stream().mapToLong(PlanDrainResponse.Source::getResourceCount).sum())
+        .setTotalBytes(sources.stream().mapToLong(PlanDrainResponse.Source::getBytes).sum())
+        .setEstimatedMillis(
+            durations.estimatePlanMillis(request, sources, DrainAdmission.countSlots(permitted)))
+        .setFits(obstacle.isEmpty())
+        .setDetail(obstacle.orElseGet(durations::describeAssumptions) + describeShortages())
+        .addAllSources(sources)
+        .addAllDestinations(isExtrapolated ? List.of() : placed)
         .build();
   }
 
-  private static long estimateMillis(PlanDrainRequest request, long moveCount, long totalBytes) {
-    int concurrency =
-        request.getConcurrency() > 0
-            ? Math.min(request.getConcurrency(), MAX_ASSUMED_CONCURRENCY)
-            : MAX_ASSUMED_CONCURRENCY;
-    return Math.ceilDiv(moveCount, concurrency) * ASSUMED_MOVE_OVERHEAD_MILLIS
-        + Math.round(1000.0 * totalBytes / getBytesPerSecond(request));
+  /** Drains with more destinations than this plan claim after it, since they can go elsewhere. */
+  private SpaceClaims createClaims() {
+    List<String> sources = listSources(request);
+    SpaceClaims prior =
+        new SpaceClaims(
+            new ClusterWork(
+                work.namespaces().stream()
+                    .filter(
+                        status ->
+                            request.getResourceIdsCount() > 0
+                                || !sources.contains(status.getRecord().getName()))
+                    .toList(),
+                work.drains().stream()
+                    .filter(drain -> !sources.contains(drain.getNamespace()))
+                    .toList(),
+                work.unfinishedMoves(),
+                work.nowMillis()));
+    prior.addOperatorMoves(work.unfinishedMoves());
+    var _ = prior.addDrains(permitted.size());
+    return prior;
   }
 
-  private static long getBytesPerSecond(PlanDrainRequest request) {
-    long limit = request.getMaxBytesPerSecond();
-    return limit > 0 ? Math.min(limit, ASSUMED_BYTES_PER_SECOND) : ASSUMED_BYTES_PER_SECOND;
+  private Placement createPlacement() {
+    return new Placement(permitted.stream().map(claims::subtractClaim).toList());
   }
 
-  private static String describePlan(
-      PlanDrainRequest request, List<NamespaceStatus> permitted, LongSummaryStatistics unplaced) {
-    if (unplaced.getCount() == 0) {
-      return String.format(
-          Locale.ROOT,
-          "the estimate assumes %.1f MiB/s and %d ms of overhead per move",
-          getBytesPerSecond(request) / (double) (1 << 20),
-          ASSUMED_MOVE_OVERHEAD_MILLIS);
+  private Optional<String> describeUnplaced(PlanDrainResponse.Destination.Builder unplaced) {
+    if (unplaced.getResourceCount() == 0) {
+      return Optional.empty();
     }
     if (permitted.stream().noneMatch(NamespaceStatus::getAvailable)) {
-      return "no destination is available and accepts placement";
+      return Optional.of("no destination is available and accepts placement");
     }
-    return "%d resources with %d bytes fit no destination"
-        .formatted(unplaced.getCount(), unplaced.getSum());
+    long claimedBytes = permitted.stream().mapToLong(claims::getClaimedBytes).sum();
+    return Optional.of(
+        "%d resources with %d bytes fit no destination"
+                .formatted(unplaced.getResourceCount(), unplaced.getBytes())
+            + (claimedBytes == 0
+                ? ""
+                : "; other drains and moves have reserved " + claimedBytes + " bytes there"));
+  }
+
+  private Optional<String> describeDisplacement(List<PlanDrainResponse.Destination> placed) {
+    placed.forEach(
+        destination -> claims.addClaim(destination.getNamespace(), destination.getBytes()));
+    long displacedBytes =
+        claims.addDrains(Integer.MAX_VALUE) - createClaims().addDrains(Integer.MAX_VALUE);
+    return displacedBytes <= 0
+        ? Optional.empty()
+        : Optional.of(
+            displacedBytes + " bytes that other drains have reserved would no longer fit");
   }
 
   /** Explains each destination that the plan leaves out because it lacks members. */
-  private static String describeShortages(
-      PlanDrainRequest request, List<NamespaceStatus> namespaces) {
+  private String describeShortages() {
     StringBuilder text = new StringBuilder();
-    for (NamespaceStatus status : namespaces) {
+    for (NamespaceStatus status : work.namespaces()) {
       String name = status.getRecord().getName();
       Redundancy redundancy = Redundancy.ofNamespace(status);
       boolean isRequested =
           request.getDestinationsCount() == 0
-              ? !name.equals(request.getNamespace())
+              ? !sourcesByName.containsKey(name)
               : request.getDestinationsList().contains(name);
       if (isRequested && !redundancy.isFull()) {
         text.append("; ").append(redundancy.describeShortage(name));
       }
     }
     return text.toString();
+  }
+
+  private static long sumSizes(List<Long> sizesBytes) {
+    return sizesBytes.stream().mapToLong(Long::longValue).sum();
   }
 }

@@ -2,6 +2,7 @@ package dev.mover.protocol.plan;
 
 import dev.mover.protocol.DrainFailure;
 import dev.mover.protocol.DrainRecord;
+import dev.mover.protocol.LiveDrain;
 import dev.mover.protocol.LiveMove;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceRecord;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param namespaces every namespace that is not removed
  * @param moves the HELD and DIVERGED moves out of the namespace, and the unfinished ones into it
+ * @param retiredNames the namespaces that a drain is emptying, or has emptied
  */
 public record DrainObservation(
     DrainRecord drain,
@@ -32,6 +35,8 @@ public record DrainObservation(
     List<DrainFailure> failures,
     List<MoveRecord> moves,
     Collection<LiveMove> liveMoves,
+    LiveDrain liveDrain,
+    Set<String> retiredNames,
     DrainEvidence evidence,
     long nowMillis) {
 

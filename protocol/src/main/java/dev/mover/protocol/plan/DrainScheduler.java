@@ -5,6 +5,7 @@ import dev.mover.protocol.DirectoryCommand.BeginMove;
 import dev.mover.protocol.DirectoryCommand.FailDrainResource;
 import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.DrainRecord;
+import dev.mover.protocol.LiveDrain;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
@@ -41,11 +42,17 @@ public final class DrainScheduler {
   /** A resource whose current copy, with {@code epoch}, is in the drained namespace. */
   public record Candidate(String resourceId, long epoch, long sizeBytes) {}
 
-  /** The placement among the {@code permitted} ones of {@code namespaces}. */
+  /**
+   * The placement among the {@code permitted} ones of {@code namespaces}.
+   *
+   * @param olderNames those with a lower feature level than the source, which refuse a resource
+   *     that uses the source's
+   */
   private record Targets(
       List<NamespaceStatus> namespaces,
       List<String> requestedNames,
       List<NamespaceStatus> permitted,
+      Set<String> olderNames,
       Placement placement) {
     /** Returns at least 1. */
     int countAvailable() {
@@ -58,6 +65,8 @@ public final class DrainScheduler {
    * listings have found no destination for it.
    */
   static final int MAX_PLACEMENT_ATTEMPTS = 40;
+
+  static final String NO_SPACE_REASON = "no available destination has space for ";
 
   private static final int MAX_RUN_LENGTH = 64;
   private static final long MAX_RUN_BYTES = 4 << 20;
@@ -119,6 +128,40 @@ public final class DrainScheduler {
             .map(move -> move.getDestination().getNamespace())
             .collect(Collectors.toSet());
     targets = null;
+  }
+
+  /** Takes the space that the drain must leave to others, by namespace. */
+  public void setClaims(Map<String, Long> claimedBytesByName) {
+    destinations.setClaims(claimedBytesByName);
+    targets = null;
+  }
+
+  /** Returns the bytes that the unfinished moves have transferred. */
+  public long sumTransferredBytes() {
+    return movesById.values().stream().mapToLong(DrainMove::getTransferredBytes).sum();
+  }
+
+  /** Returns why a running drain begins no further move. */
+  public LiveDrain.Limit findLimit(DrainRecord drain) {
+    if (!placementAttemptsById.isEmpty() && movesById.isEmpty()) {
+      return LiveDrain.Limit.DESTINATION_SPACE;
+    }
+    if (movesById.isEmpty()) {
+      return LiveDrain.Limit.NONE;
+    }
+    if (drain.getMaxBytesPerSecond() > 0 && !largeCandidatesByMoveId.isEmpty()) {
+      return LiveDrain.Limit.BANDWIDTH;
+    }
+    if (queue.isEmpty()) {
+      return LiveDrain.Limit.LAST_MOVES;
+    }
+    if (getMoveCount() >= drain.getConcurrency()) {
+      return LiveDrain.Limit.CONCURRENCY;
+    }
+    if (bulkMoveCount == 0) {
+      return LiveDrain.Limit.MOVE_LATENCY;
+    }
+    return byteWindow.isSourceSaturated() ? LiveDrain.Limit.SOURCE : LiveDrain.Limit.DESTINATIONS;
   }
 
   /** Returns the number of moves that count toward the concurrency. */
@@ -196,10 +239,11 @@ public final class DrainScheduler {
       return Optional.empty();
     }
     Map<String, Long> usableBytesByName = new HashMap<>();
-    for (NamespaceStatus status : getTargets(drain, namespaces).permitted()) {
+    Targets current = getTargets(drain, namespaces);
+    for (NamespaceStatus status : current.permitted()) {
       usableBytesByName.put(
           status.getRecord().getName(),
-          status.getAvailable()
+          status.getAvailable() && !current.olderNames().contains(status.getRecord().getName())
               ? Placement.getUsableBytes(destinations.addPendingLoad(status))
               : 0);
     }
@@ -345,10 +389,20 @@ public final class DrainScheduler {
 
   private Optional<String> chooseDestination(Targets current, Candidate candidate) {
     String slowName = relocations.getSlowDestination(candidate.resourceId());
-    Optional<String> destination = chooseAmong(current, candidate, name -> !name.equals(slowName));
-    return destination.isPresent() || slowName.isEmpty()
-        ? destination
-        : chooseAmong(current, candidate, _ -> true);
+    Predicate<String> isCurrent = name -> !current.olderNames().contains(name);
+    Optional<String> destination =
+        chooseAmong(current, candidate, isCurrent.and(name -> !name.equals(slowName)));
+    if (destination.isEmpty() && !slowName.isEmpty()) {
+      destination = chooseAmong(current, candidate, isCurrent);
+    }
+    // An older namespace is the last resort: the others lack space, and not only time.
+    return destination.isEmpty()
+            && !current.olderNames().isEmpty()
+            && current.permitted().stream()
+                .filter(status -> isCurrent.test(status.getRecord().getName()))
+                .allMatch(status -> status.getAvailable() && hasCapacity(status))
+        ? chooseAmong(current, candidate, _ -> true)
+        : destination;
   }
 
   private Optional<String> chooseAmong(
@@ -405,6 +459,7 @@ public final class DrainScheduler {
               namespaces,
               drain.getDestinationsList(),
               permitted,
+              ClusterHealth.listOlderNames(namespaces, drain.getNamespace()),
               new Placement(permitted.stream().map(destinations::addPendingLoad).toList()));
     }
     return targets;
@@ -412,6 +467,7 @@ public final class DrainScheduler {
 
   /** Returns whether {@code candidate} has failed. Otherwise it returns with the next listing. */
   private boolean recordFailedPlacement(Candidate candidate, List<NamespaceStatus> permitted) {
+    placementAttemptsById.putIfAbsent(candidate.resourceId(), 0);
     // The bytes that a move in progress has written count as both used and assigned.
     if (!movesById.isEmpty()
         || permitted.stream()
@@ -427,6 +483,7 @@ public final class DrainScheduler {
   private DirectoryCommand assignMove(
       DrainRecord drain, Candidate candidate, String destination, String moveId) {
     queue.remove(candidate);
+    placementAttemptsById.remove(candidate.resourceId());
     addMove(new DrainMove(moveId, candidate, destination));
     destinations.addRequests(destination, queue.getRequestsPerSecond(candidate));
     BeginMove.Builder begin =
@@ -436,7 +493,8 @@ public final class DrainScheduler {
             .setExpectedSourceEpoch(candidate.epoch())
             .setDestination(destination)
             .setDrainId(drain.getId())
-            .setSizeBytes(candidate.sizeBytes());
+            .setSizeBytes(candidate.sizeBytes())
+            .setMaxAllocatedBytes(destinations.getMaxAllocatedBytes(destination));
     return DirectoryCommand.newBuilder().setBeginMove(begin).build();
   }
 
@@ -513,7 +571,7 @@ public final class DrainScheduler {
     String reason =
         permitted.isEmpty()
             ? "no destination accepts placement and has all its replicas"
-            : "no available destination has space for " + candidate.sizeBytes() + " bytes";
+            : NO_SPACE_REASON + candidate.sizeBytes() + " bytes";
     return DirectoryCommand.newBuilder()
         .setFailDrainResource(
             FailDrainResource.newBuilder()

@@ -1,6 +1,8 @@
 package dev.mover.protocol.plan;
 
 import dev.mover.protocol.NamespaceStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,23 +16,49 @@ public final class RebalancePlanner {
   /** An excess below this fraction of the source's capacity counts as balanced. */
   private static final double TOLERANCE = 0.01;
 
+  /** How much fuller than the source a default destination may end. */
+  private static final double MAX_OVERSHOOT = 0.05;
+
   private RebalancePlanner() {}
 
   /**
-   * Returns the permitted, available destinations; by default, only those no fuller than the
-   * source.
+   * Returns the permitted, available destinations. By default these are the least full ones, so
+   * that none ends much fuller than the source.
    */
   public static List<NamespaceStatus> selectDestinations(
+      NamespaceStatus source, List<NamespaceStatus> namespaces, List<String> requested) {
+    List<NamespaceStatus> destinations =
+        new ArrayList<>(listAvailable(source, namespaces, requested));
+    if (requested.isEmpty()) {
+      destinations.removeIf(
+          status ->
+              computeUtilization(List.of(status))
+                  > computeUtilization(List.of(source)) + TOLERANCE);
+      destinations.sort(Comparator.comparingDouble(status -> computeUtilization(List.of(status))));
+      while (destinations.size() > 1 && overfillsLast(source, destinations)) {
+        destinations.removeLast();
+      }
+    }
+    return destinations;
+  }
+
+  public static List<NamespaceStatus> listAvailable(
       NamespaceStatus source, List<NamespaceStatus> namespaces, List<String> requested) {
     return DrainScheduler.listPermitted(namespaces, source.getRecord().getName(), requested)
         .stream()
         .filter(NamespaceStatus::getAvailable)
-        .filter(
-            status ->
-                !requested.isEmpty()
-                    || computeUtilization(List.of(status))
-                        <= computeUtilization(List.of(source)) + TOLERANCE)
         .toList();
+  }
+
+  /** A drain divides its bytes in proportion to the destinations' free space. */
+  private static boolean overfillsLast(NamespaceStatus source, List<NamespaceStatus> destinations) {
+    double excessBytes = (double) computeExcessBytes(source, destinations);
+    double freeBytes = destinations.stream().mapToDouble(NamespaceStatus::getFreeBytes).sum();
+    double freeFraction = 1 - computeUtilization(List.of(destinations.getLast()));
+    double lastUtilization = 1 - freeFraction * (1 - excessBytes / Math.max(1, freeBytes));
+    double sourceUtilization =
+        computeUtilization(List.of(source)) - excessBytes / Math.max(1, source.getCapacityBytes());
+    return lastUtilization > sourceUtilization + MAX_OVERSHOOT;
   }
 
   /** Returns the bytes that bring {@code source} down to the combined utilization of all. */
@@ -65,7 +93,7 @@ public final class RebalancePlanner {
     return selected;
   }
 
-  private static double computeUtilization(List<NamespaceStatus> namespaces) {
+  public static double computeUtilization(List<NamespaceStatus> namespaces) {
     double capacityBytes = namespaces.stream().mapToDouble(NamespaceStatus::getCapacityBytes).sum();
     double freeBytes = namespaces.stream().mapToDouble(NamespaceStatus::getFreeBytes).sum();
     return capacityBytes == 0 ? 0 : 1 - freeBytes / capacityBytes;

@@ -19,6 +19,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryCommand.UpdateDrain;
 import dev.mover.protocol.DirectoryCommand.UpdateDrain.Action;
+import dev.mover.protocol.DirectoryConfiguration;
 import dev.mover.protocol.DrainFailure;
 import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.DrainRecord.State;
@@ -32,6 +33,67 @@ class DrainTransitionsTest {
   private static final String FIRST = formatId(1);
   private static final String SECOND = formatId(2);
   private final DirectoryScript directory = new DirectoryScript();
+
+  @Test
+  void planClosesAllOfItsSourcesOrNone() {
+    directory.createResource(FIRST, "first", "ns-1");
+    directory.assertRejected(startPlan("ns-1", "ns-9"), "ns-9 does not exist");
+    directory.assertRejected(startPlan("ns-1", "ns-2", "ns-3"), "other than ns-1, ns-2, ns-3");
+
+    directory.assertAccepted(startPlan("ns-2", "ns-1"));
+
+    directory.assertAcceptedWithoutEffect(startPlan("ns-2", "ns-1"));
+    directory.assertRejected(beginDrainMove("drain-ns-1", "move", FIRST, "ns-2"), "closed");
+    // An empty source waits for the evidence of its disks.
+    assertThat(Drains.awaitsConfirmation(directory.getDrain("ns-2"))).isTrue();
+    DrainRecord backup = directory.state.describeConfiguration().getDrains(0);
+    assertThat(backup.getPlanId()).isEqualTo("drain-ns-2");
+    assertThat(backup.getPlanIndex()).isEqualTo(1);
+    assertThat(backup.getWindow().getEndMinute()).isEqualTo(60);
+  }
+
+  @Test
+  void concurrentDrainsCannotReserveTheSameSpace() {
+    directory.createResource(FIRST, "first", "ns-1");
+    directory.createResource(SECOND, "second", "ns-2");
+    directory.assertAccepted(startPlan("ns-1", "ns-2"));
+    DirectoryConfiguration configuration = directory.state.describeConfiguration();
+    directory.assertAccepted(beginReservingMove("ns-1", FIRST, 500));
+
+    directory.assertRejected(beginReservingMove("ns-2", SECOND, 500), "reserved the free space");
+    directory.switchMove("move-ns-1");
+    directory.assertRejected(beginReservingMove("ns-2", SECOND, 500), "reserved the free space");
+    directory.assertAccepted(beginReservingMove("ns-2", SECOND, 600));
+
+    assertThat(directory.getNamespace("ns-3").getArrivedBytes()).isEqualTo(300);
+    assertThat(directory.getNamespace("ns-3").getReservedBytes()).isEqualTo(300);
+    assertThat(directory.state.describeConfiguration()).isEqualTo(configuration);
+    DirectoryCommand.Builder abort = DirectoryCommand.newBuilder();
+    abort.getAbortMoveBuilder().setMoveId("move-ns-2");
+    directory.assertAccepted(abort);
+    assertThat(directory.getNamespace("ns-3").getReservedBytes()).isZero();
+  }
+
+  private static DirectoryCommand.Builder startPlan(String... namespaces) {
+    DirectoryCommand.Builder command = DirectoryScript.reviseRules(DirectoryCommand.newBuilder());
+    command.getStartPlanBuilder().getWindowBuilder().setEndMinute(60);
+    for (String name : namespaces) {
+      command
+          .getStartPlanBuilder()
+          .addDrainsBuilder()
+          .setDrainId("drain-" + name)
+          .setNamespace(name);
+    }
+    return command;
+  }
+
+  private static DirectoryCommand.Builder beginReservingMove(
+      String source, String resourceId, long maxAllocatedBytes) {
+    DirectoryCommand.Builder command =
+        beginDrainMove("drain-" + source, "move-" + source, resourceId, "ns-3");
+    command.getBeginMoveBuilder().setSizeBytes(300).setMaxAllocatedBytes(maxAllocatedBytes);
+    return DirectoryScript.reviseRules(command);
+  }
 
   @Test
   void drainWaitsForEarlierReservationAndInboundMove() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DrainRecord;
+import dev.mover.protocol.LiveDrain;
 import dev.mover.protocol.LiveMove;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
@@ -14,6 +15,7 @@ import dev.mover.protocol.plan.DrainStatus.Verdict;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -31,6 +33,8 @@ final class DrainObservationTest {
       DrainRecord.newBuilder().setNamespace("ns-1").setState(DrainRecord.State.COMPLETED);
   private DrainEvidence evidence = new DrainEvidence.None();
   private List<LiveMove> liveMoves = List.of();
+  private LiveDrain liveDrain = LiveDrain.getDefaultInstance();
+  private Set<String> retiredNames = Set.of();
   private boolean hasCoordinator = true;
 
   @Test
@@ -95,6 +99,28 @@ final class DrainObservationTest {
     destination.getRecordBuilder().setState(NamespaceRecord.State.CLOSED);
     assertStatus(Verdict.BLOCKED, Kind.NO_DESTINATION);
     assertThat(computeStatus().nextCommand()).isEqualTo("mover namespace open ns-2");
+  }
+
+  @Test
+  void adviceNeverReopensARetiredDestination() {
+    source.getRecordBuilder().setResourceCount(1).setCopyCount(1);
+    drain.setState(DrainRecord.State.RUNNING).setRemainingCount(1).addDestinations("ns-9");
+    assertStatus(Verdict.BLOCKED, Kind.NO_DESTINATION);
+    assertThat(computeStatus().nextCommand()).isEqualTo("mover drain update ns-1 --to ns-2");
+
+    drain.clearDestinations();
+    destination.getRecordBuilder().setState(NamespaceRecord.State.CLOSED);
+    retiredNames = Set.of("ns-2");
+    assertStatus(Verdict.BLOCKED, Kind.NO_DESTINATION);
+    assertThat(computeStatus().nextCommand()).isNull();
+  }
+
+  @Test
+  void aDrainThatWaitsForItsPlanNeedsNoOperator() {
+    source.getRecordBuilder().setResourceCount(1).setCopyCount(1);
+    drain.setState(DrainRecord.State.RUNNING).setRemainingCount(1);
+    liveDrain = LiveDrain.newBuilder().setLimit(LiveDrain.Limit.PLAN).build();
+    assertStatus(Verdict.MOVING, Kind.QUEUED_IN_PLAN);
   }
 
   @Test
@@ -223,6 +249,8 @@ final class DrainObservationTest {
         List.of(),
         List.of(),
         liveMoves,
+        liveDrain,
+        retiredNames,
         evidence,
         cluster.nowMillis);
   }

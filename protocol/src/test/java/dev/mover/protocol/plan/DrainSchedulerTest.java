@@ -10,6 +10,7 @@ import dev.mover.protocol.Digest;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryCommand.BeginMove;
 import dev.mover.protocol.DrainRecord;
+import dev.mover.protocol.LiveDrain;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
@@ -419,12 +420,11 @@ final class DrainSchedulerTest {
     NamespaceStatus source =
         createStatus("ns-1", 100, 0).toBuilder().setCapacityBytes(1_000).build();
 
-    assertThat(DrainEstimator.fitsWholeDisk(request, List.of(source, createStatus("ns-2", 901, 0))))
+    assertThat(createEstimator(request, source, createStatus("ns-2", 901, 0)).fitsWholeDisks())
         .isTrue();
-    assertThat(DrainEstimator.fitsWholeDisk(request, List.of(source, createStatus("ns-2", 899, 0))))
+    assertThat(createEstimator(request, source, createStatus("ns-2", 899, 0)).fitsWholeDisks())
         .isFalse();
-    assertThat(
-            DrainEstimator.fitsWholeDisk(request, List.of(createStatus("ns-1", 0, 0), DESTINATION)))
+    assertThat(createEstimator(request, createStatus("ns-1", 0, 0), DESTINATION).fitsWholeDisks())
         .isFalse();
   }
 
@@ -481,7 +481,7 @@ final class DrainSchedulerTest {
         DRAIN.toBuilder().setMaxBytesPerSecond(100).setRemainingCount(1).setPlannedBytes(50_000);
     drain.getRateBaselineBuilder().setTimeMillis(1_000_000).setCopiedBytes(20_000);
     // 10,000 bytes took 200 s, and 20,000 remain.
-    assertThat(DrainEstimator.estimateRemainingMillis(drain.build(), 30_000, 1_200_000))
+    assertThat(DrainDurations.estimateRemainingMillis(drain.build(), 30_000, 1_200_000))
         .isBetween(395_000L, 405_000L);
   }
 
@@ -497,13 +497,61 @@ final class DrainSchedulerTest {
   void refusesAPlanWhoseTotalDoesNotFit() {
     PlanDrainRequest request =
         PlanDrainRequest.newBuilder().setNamespace("ns-1").setMaxBytesPerSecond(100).build();
-    PlanDrainResponse plan =
-        DrainEstimator.planDrain(
-            request, List.of(500L, 600L), List.of(createStatus("ns-2", 1_000, 0)));
+    DrainEstimator estimator = createEstimator(request, createStatus("ns-2", 1_000, 0));
+    estimator.addSource("ns-1", List.of(500L, 600L), /* isComplete= */ true);
+    PlanDrainResponse plan = estimator.createPlan();
     assertThat(plan.getFits()).isFalse();
     assertThat(plan.getDetail()).contains("500 bytes");
     assertThat(plan.getDestinations(0).getBytes()).isEqualTo(600);
     assertThat(plan.getEstimatedMillis()).isBetween(11_000L, 12_000L);
+  }
+
+  @Test
+  void destinationOfAnEarlierReleaseIsTheLastResort() {
+    NamespaceStatus source = addFeatureLevel(createStatus("ns-1", 0, 0), 4);
+    NamespaceStatus older = addFeatureLevel(createStatus("ns-2", 1L << 44, 0), 3);
+    NamespaceStatus upgraded = addFeatureLevel(createStatus("ns-3", 1_000, 0), 4);
+    setCandidates(1, 2, 3, 2_000);
+
+    assertThat(beginMoves(source, older, upgraded))
+        .extracting(BeginMove::getDestination)
+        .containsExactly("ns-3", "ns-3", "ns-3", "ns-2");
+  }
+
+  @Test
+  void spaceThatHasJustArrivedOrIsClaimedIsNotFree() {
+    NamespaceStatus.Builder destination = createStatus("ns-2", 1_000, 0).toBuilder();
+    setCandidates(100);
+    BeginMove move = beginMoves(destination.build()).getFirst();
+    assertThat(move.getMaxAllocatedBytes()).isEqualTo(1_000);
+    scheduler.finishMove(move.getMoveId());
+    scheduler.refreshClusterMoves(drain, List.of());
+
+    destination.getRecordBuilder().setArrivedBytes(600);
+    setCandidates(500);
+    assertThat(beginMoves(destination.build())).isEmpty();
+
+    IntStream.range(0, 4).forEach(_ -> scheduler.refreshClusterMoves(drain, List.of()));
+    scheduler.setClaims(Map.of("ns-2", 600L));
+    setCandidates(500);
+    assertThat(beginMoves(destination.build())).isEmpty();
+    assertThat(scheduler.findLimit(drain)).isEqualTo(LiveDrain.Limit.DESTINATION_SPACE);
+
+    scheduler.setClaims(Map.of());
+    setCandidates(500);
+    assertThat(beginMoves(destination.build()).getFirst().getMaxAllocatedBytes()).isEqualTo(1_600);
+  }
+
+  private static NamespaceStatus addFeatureLevel(NamespaceStatus status, int level) {
+    NamespaceStatus.Builder builder = status.toBuilder();
+    builder.addReportsBuilder().getBackupBuilder().setFeatureLevel(level);
+    return builder.build();
+  }
+
+  private static DrainEstimator createEstimator(
+      PlanDrainRequest request, NamespaceStatus... namespaces) {
+    return new DrainEstimator(
+        request, new ClusterWork(List.of(namespaces), List.of(), List.of(), 0));
   }
 
   private void setConcurrency(int concurrency) {

@@ -6,8 +6,10 @@ import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.CopyId;
+import dev.mover.protocol.LiveDrain;
 import dev.mover.protocol.LiveMove;
 import dev.mover.protocol.LiveMovesRequest;
+import dev.mover.protocol.LiveMovesResponse;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.rpc.RpcException;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,8 +35,9 @@ public final class Coordinators {
   private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
 
   /** {@code moves} are by destination copy. */
-  public record Survey(boolean hasCoordinator, Map<CopyId, LiveMove> moves) {
-    public static final Survey SKIPPED = new Survey(/* hasCoordinator= */ true, Map.of());
+  public record Survey(boolean hasCoordinator, Map<CopyId, LiveMove> moves, LiveDrain drain) {
+    public static final Survey SKIPPED =
+        new Survey(/* hasCoordinator= */ true, Map.of(), LiveDrain.getDefaultInstance());
   }
 
   private final RpcClient client;
@@ -75,20 +79,23 @@ public final class Coordinators {
   public Survey surveyMoves(LiveMovesRequest request) throws IOException {
     AtomicInteger downCount = new AtomicInteger();
     Map<CopyId, LiveMove> moves = new ConcurrentHashMap<>();
+    AtomicReference<LiveDrain> drain = new AtomicReference<>(LiveDrain.getDefaultInstance());
     List<NodeAddress> coordinators = topology.getCoordinators();
     ParallelTasks.runAllCalls(
         coordinators,
         coordinators.size(),
         coordinator -> {
           try {
-            client
-                .call(
+            LiveMovesResponse response =
+                client.call(
                     coordinator.getAddress(),
                     CoordinatorMethods.GET_LIVE_MOVES,
                     request,
-                    STATUS_TIMEOUT)
-                .getMovesList()
-                .forEach(move -> moves.put(move.getCopy(), move));
+                    STATUS_TIMEOUT);
+            response.getMovesList().forEach(move -> moves.put(move.getCopy(), move));
+            if (response.hasDrain()) {
+              drain.set(response.getDrain());
+            }
           } catch (RpcException e) {
             LOGGER.debug("No move progress from {}", coordinator.getNodeId(), e);
             if (NamespaceProber.isDown(e)) {
@@ -96,6 +103,6 @@ public final class Coordinators {
             }
           }
         });
-    return new Survey(downCount.get() < coordinators.size(), moves);
+    return new Survey(downCount.get() < coordinators.size(), moves, drain.get());
   }
 }

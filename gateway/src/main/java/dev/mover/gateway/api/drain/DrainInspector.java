@@ -1,5 +1,6 @@
 package dev.mover.gateway.api.drain;
 
+import dev.mover.directory.ClusterWorkReader;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
 import dev.mover.gateway.api.client.Coordinators;
@@ -10,9 +11,11 @@ import dev.mover.protocol.DrainFailure;
 import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.LiveMovesRequest;
 import dev.mover.protocol.MoveRecord;
+import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.protocol.SweepRecord;
+import dev.mover.protocol.directory.Drains;
 import dev.mover.protocol.plan.DrainChangeToken;
 import dev.mover.protocol.plan.DrainEvidence;
 import dev.mover.protocol.plan.DrainObservation;
@@ -24,7 +27,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /** Collects the inputs of a drain's status. It needs no coordinator. Thread-safe. */
 public final class DrainInspector {
@@ -92,6 +97,7 @@ public final class DrainInspector {
         observation.computeStatus(),
         observation.failures(),
         drain.getActiveCount() == 0 ? List.of() : observation.liveMoves(),
+        observation.liveDrain(),
         DrainChangeToken.createToken(observation, sweep.getId()).orElse(null));
   }
 
@@ -108,8 +114,25 @@ public final class DrainInspector {
         listFailures(name),
         listWaitingMoves(name, cluster),
         survey.moves().values(),
+        survey.drain(),
+        listRetiredNames(drain, cluster),
         evidence,
         System.currentTimeMillis());
+  }
+
+  /** Only the advice for a drain without an open destination needs them. */
+  private Set<String> listRetiredNames(DrainRecord drain, ClusterView cluster) throws IOException {
+    boolean hasOpenDestination =
+        cluster.getNamespacesList().stream()
+            .map(NamespaceStatus::getRecord)
+            .filter(namespace -> !namespace.getName().equals(drain.getNamespace()))
+            .anyMatch(namespace -> namespace.getState() == NamespaceRecord.State.OPEN);
+    return hasOpenDestination
+        ? Set.of()
+        : ClusterWorkReader.listDrains(directory).stream()
+            .filter(Drains::isRetirement)
+            .map(DrainRecord::getNamespace)
+            .collect(Collectors.toSet());
   }
 
   private static boolean isMoving(DrainRecord drain) {

@@ -3,7 +3,7 @@ package dev.mover.gateway.api.drain;
 import dev.mover.protocol.PlanDrainResponse;
 import java.util.List;
 
-/** The JSON form of a drain's dry run. */
+/** The JSON form of a dry run. {@code namespace} is the first of the sources. */
 record DrainPlanView(
     String namespace,
     long resourceCount,
@@ -11,15 +11,20 @@ record DrainPlanView(
     long estimatedMillis,
     boolean fits,
     String detail,
+    List<SourceView> sources,
     List<DestinationView> destinations) {
 
-  record DestinationView(String namespace, long resourceCount, long bytes, long freeBytes) {
+  record SourceView(String namespace, long resourceCount, long bytes) {}
+
+  record DestinationView(
+      String namespace, long resourceCount, long bytes, long freeBytes, long reservedBytes) {
     static DestinationView from(PlanDrainResponse.Destination destination) {
       return new DestinationView(
           destination.getNamespace(),
           destination.getResourceCount(),
           destination.getBytes(),
-          destination.getFreeBytes());
+          destination.getFreeBytes(),
+          destination.getReservedBytes());
     }
   }
 
@@ -31,6 +36,12 @@ record DrainPlanView(
         plan.getEstimatedMillis(),
         plan.getFits(),
         plan.getDetail(),
+        plan.getSourcesList().stream()
+            .map(
+                source ->
+                    new SourceView(
+                        source.getNamespace(), source.getResourceCount(), source.getBytes()))
+            .toList(),
         plan.getDestinationsList().stream().map(DestinationView::from).toList());
   }
 }

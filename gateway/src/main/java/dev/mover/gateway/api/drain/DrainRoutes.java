@@ -1,84 +1,65 @@
 package dev.mover.gateway.api.drain;
 
-import dev.mover.directory.DirectoryCache;
+import com.google.common.base.Splitter;
+import dev.mover.directory.ClusterWorkReader;
 import dev.mover.directory.DirectoryClient;
+import dev.mover.directory.Topology;
 import dev.mover.gateway.api.client.Coordinators;
 import dev.mover.gateway.api.client.DirectoryCalls;
+import dev.mover.gateway.api.client.UpgradeCheck;
 import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.api.request.ApiRoute;
 import dev.mover.gateway.api.request.LongPoll;
 import dev.mover.gateway.api.request.Page;
 import dev.mover.gateway.api.request.Parameters;
 import dev.mover.gateway.http.HttpError;
-import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryCommand.UpdateDrain;
 import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.LiveMove;
 import dev.mover.protocol.LiveMovesRequest;
-import dev.mover.protocol.PlanDrainRequest;
-import dev.mover.protocol.PlanDrainResponse;
-import dev.mover.rpc.service.CoordinatorMethods;
-import dev.mover.runtime.RandomIds;
-import dev.mover.runtime.concurrent.ParallelTasks;
+import dev.mover.protocol.NamespaceRecord;
+import dev.mover.protocol.NamespaceStatus;
+import dev.mover.protocol.directory.Drains;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListSet;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.stream.Collectors;
 
 /** Planning, starting, steering and watching drains. */
 public final class DrainRoutes {
-  private static final Logger LOGGER = LoggerFactory.getLogger(DrainRoutes.class);
-  private static final Duration PLAN_TIMEOUT = Duration.ofMinutes(5);
-
-  /** Coordinators list the unfinished moves every second. */
-  private static final int MAX_CONCURRENCY = 8_192;
-
-  private static final int MAX_DESTINATION_COUNT = 1000;
-  private static final int MAX_NAME_COUNT = 100_000;
-  private static final int LOOKUP_CONCURRENCY = 64;
+  private static final int MAX_LIST_LENGTH = 65_536;
 
   record ChangeView(boolean changed) {}
 
   private final DirectoryClient directory;
-  private final DirectoryCache cache;
+  private final Topology topology;
   private final Coordinators coordinators;
+  private final DrainStarter starter;
   private final DrainInspector inspector;
 
-  public DrainRoutes(
-      DirectoryClient directory,
-      DirectoryCache cache,
-      Coordinators coordinators,
-      DrainInspector inspector) {
-    this.directory = directory;
-    this.cache = cache;
-    this.coordinators = coordinators;
+  public DrainRoutes(DrainStarter starter, DrainInspector inspector) {
+    this.directory = starter.directory();
+    this.topology = starter.topology();
+    this.coordinators = starter.coordinators();
+    this.starter = starter;
     this.inspector = inspector;
   }
 
   public List<ApiRoute> getRoutes() {
     return List.of(
         ApiRoute.forPost(
-            "/drains",
-            this::startDrain,
-            "namespace",
-            "to",
-            "concurrency",
-            "maxBytesPerSecond",
-            "names"),
+            "/drains", this::startDrain, DrainOptions.listFields("namespace", "names")),
         ApiRoute.forPost(
             "/drains/plan",
-            this::planDrain,
-            "namespace",
-            "to",
-            "concurrency",
-            "maxBytesPerSecond",
-            "names"),
+            starter::planDrains,
+            DrainOptions.listFields("namespace", "namespaces", "names")),
+        ApiRoute.forPost(
+            "/drain-plans", this::startPlan, DrainOptions.listFields("namespaces", "names")),
+        ApiRoute.forGet("/drain-plans", this::showPlan, "namespaces"),
         ApiRoute.forGet("/drains", this::listDrains, "limit", "cursor"),
         ApiRoute.forGet("/drains/{namespace}", this::showDrain, "waitMillis"),
         ApiRoute.forGet("/drains/{namespace}/changed", this::checkForChange, "changeToken"),
@@ -94,71 +75,45 @@ public final class DrainRoutes {
         ApiRoute.forPost(
             "/drains/{namespace}/update",
             request -> updateDrain(request, UpdateDrain.Action.NONE),
-            "to",
-            "concurrency",
-            "maxBytesPerSecond"));
+            DrainOptions.listFields()));
   }
 
-  private DrainPlanView planDrain(ApiRequest request) throws IOException {
-    PlanDrainRequest options = parsePlanRequest(request.parameters());
-    return DrainPlanView.from(
-        options.getNamespace(),
-        coordinators.callAny(CoordinatorMethods.PLAN_DRAIN, options, PLAN_TIMEOUT));
+  private Object startDrain(ApiRequest request) throws IOException {
+    DrainStarter.Selection selection = starter.parseSelection(request.parameters());
+    return selection.addSkipped(
+        inspector.describeDrain(starter.startDrains(request, selection).getFirst()));
   }
 
-  private DrainView startDrain(ApiRequest request) throws IOException {
-    PlanDrainRequest options = parsePlanRequest(request.parameters());
-    DirectoryCommand.StartDrain.Builder start =
-        createStart(options)
-            .addAllResourceIds(options.getResourceIdsList())
-            .setPlannedBytes(
-                requireFittingPlan(options.toBuilder().setAllowsEstimate(true).build())
-                    .getTotalBytes());
-    return inspector.describeDrain(
-        DirectoryCalls.executeOrThrow(directory, request.createCommand().setStartDrain(start))
-            .getDrain());
+  private Object startPlan(ApiRequest request) throws IOException {
+    DrainStarter.Selection selection = starter.parseSelection(request.parameters());
+    return selection.addSkipped(describePlan(starter.startDrains(request, selection)));
   }
 
-  /** Without a coordinator the drain is recorded unplanned; each move checks its space again. */
-  private PlanDrainResponse requireFittingPlan(PlanDrainRequest options) throws IOException {
-    PlanDrainResponse plan;
-    try {
-      plan = coordinators.callAny(CoordinatorMethods.PLAN_DRAIN, options, PLAN_TIMEOUT);
-    } catch (HttpError e) {
-      LOGGER.warn(
-          "Starting the drain of {} without a plan: {}", options.getNamespace(), e.getMessage());
-      return PlanDrainResponse.getDefaultInstance();
+  /** Without names, it shows every namespace that is being retired and is not yet removed. */
+  private PlanStatusView showPlan(ApiRequest request) throws IOException {
+    String names = request.parameters().getStringOrEmpty("namespaces", MAX_LIST_LENGTH);
+    if (!names.isEmpty()) {
+      return describePlan(
+          starter.getDrains(Splitter.on(',').splitToStream(names).distinct().toList()));
     }
-    if (!plan.getFits()) {
-      throw HttpError.refused("cannot drain " + options.getNamespace() + ": " + plan.getDetail());
-    }
-    return plan;
+    Set<String> closedNames =
+        topology.refreshCompleteView().getNamespacesList().stream()
+            .map(NamespaceStatus::getRecord)
+            .filter(namespace -> namespace.getState() == NamespaceRecord.State.CLOSED)
+            .map(NamespaceRecord::getName)
+            .collect(Collectors.toSet());
+    return describePlan(
+        ClusterWorkReader.listDrains(directory).stream()
+            .filter(
+                drain -> Drains.isRetirement(drain) && closedNames.contains(drain.getNamespace()))
+            .sorted(
+                Comparator.comparingLong(DrainRecord::getStartedAtMillis)
+                    .thenComparingInt(DrainRecord::getPlanIndex))
+            .toList());
   }
 
-  private PlanDrainRequest parsePlanRequest(Parameters parameters) throws IOException {
-    PlanDrainRequest.Builder options = parseOptions(parameters).toBuilder();
-    if (parameters.hasField("names")) {
-      options.addAllResourceIds(resolveNames(parameters.getStrings("names", MAX_NAME_COUNT)));
-    }
-    return options.build();
-  }
-
-  private Set<String> resolveNames(List<String> names) throws IOException {
-    if (names.isEmpty()) {
-      throw HttpError.invalidArgument("field 'names' is empty; omit it to drain every resource");
-    }
-    // The cache may hold a former owner of a name, and no storage node would refuse that.
-    Set<String> resourceIds = new ConcurrentSkipListSet<>();
-    ParallelTasks.runAllCalls(
-        names,
-        LOOKUP_CONCURRENCY,
-        name ->
-            resourceIds.add(
-                cache
-                    .refreshByName(name)
-                    .orElseThrow(() -> DirectoryCalls.createNotFound(name))
-                    .getId()));
-    return resourceIds;
+  private PlanStatusView describePlan(List<DrainRecord> drains) throws IOException {
+    return PlanStatusView.from(inspector.describeDrains(drains), topology.refreshCompleteView());
   }
 
   private DrainView updateDrain(ApiRequest request, UpdateDrain.Action action) throws IOException {
@@ -166,15 +121,19 @@ public final class DrainRoutes {
     UpdateDrain.Builder update =
         UpdateDrain.newBuilder().setNamespace(request.pathVariable()).setAction(action);
     if (parameters.hasField("concurrency")) {
-      update.setConcurrency(parseConcurrency(parameters));
+      update.setConcurrency(DrainOptions.parseConcurrency(parameters));
     }
     if (parameters.hasField("maxBytesPerSecond")) {
-      update.setMaxBytesPerSecond(parseBandwidth(parameters));
+      update.setMaxBytesPerSecond(DrainOptions.parseBandwidth(parameters));
+    }
+    if (parameters.hasField("window")) {
+      update.setWindow(DrainOptions.parseWindow(parameters));
+      UpgradeCheck.checkAllNodesUpgraded(topology, "a drain's window");
     }
     update
         .setActiveBytes(DrainView.sumTransferredBytes(fetchLiveMoves(update.getNamespace())))
         .setReplaceDestinations(parameters.hasField("to"))
-        .addAllDestinations(parameters.getStrings("to", MAX_DESTINATION_COUNT));
+        .addAllDestinations(parameters.getStrings("to", DrainOptions.MAX_NAMESPACE_COUNT));
     return inspector.describeDrain(
         DirectoryCalls.executeOrThrow(directory, request.createCommand().setUpdateDrain(update))
             .getDrain());
@@ -216,31 +175,5 @@ public final class DrainRoutes {
     return coordinators
         .fetchLiveMoves(LiveMovesRequest.newBuilder().setSourceNamespace(namespace).build())
         .values();
-  }
-
-  static DirectoryCommand.StartDrain.Builder createStart(PlanDrainRequest options) {
-    return DirectoryCommand.StartDrain.newBuilder()
-        .setDrainId(RandomIds.generateId())
-        .setNamespace(options.getNamespace())
-        .addAllDestinations(options.getDestinationsList())
-        .setConcurrency(options.getConcurrency())
-        .setMaxBytesPerSecond(options.getMaxBytesPerSecond());
-  }
-
-  static PlanDrainRequest parseOptions(Parameters parameters) throws HttpError {
-    return PlanDrainRequest.newBuilder()
-        .setNamespace(parameters.getString("namespace"))
-        .addAllDestinations(parameters.getStrings("to", MAX_DESTINATION_COUNT))
-        .setConcurrency(parseConcurrency(parameters))
-        .setMaxBytesPerSecond(parseBandwidth(parameters))
-        .build();
-  }
-
-  private static int parseConcurrency(Parameters parameters) throws HttpError {
-    return (int) parameters.getLongOrDefault("concurrency", 1, MAX_CONCURRENCY, 0);
-  }
-
-  private static long parseBandwidth(Parameters parameters) throws HttpError {
-    return parameters.getLongOrDefault("maxBytesPerSecond", 0, Long.MAX_VALUE, 0);
   }
 }

@@ -4,8 +4,10 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.google.common.base.Strings;
 import dev.mover.protocol.DrainFailure;
 import dev.mover.protocol.DrainRecord;
+import dev.mover.protocol.LiveDrain;
 import dev.mover.protocol.LiveMove;
-import dev.mover.protocol.plan.DrainEstimator;
+import dev.mover.protocol.directory.DailyWindows;
+import dev.mover.protocol.plan.DrainDurations;
 import dev.mover.protocol.plan.DrainStatus;
 import java.util.Collection;
 import java.util.List;
@@ -15,8 +17,10 @@ import org.jspecify.annotations.Nullable;
  * The JSON form of a drain.
  *
  * @param activeBytes the bytes that the unfinished moves have transferred
- * @param bytesPerSecond the mean since the drain was started, resumed or updated; 0 unless it is
- *     running
+ * @param bytesPerSecond the mean since the drain was started, resumed or updated, or since its
+ *     latest stall; 0 unless it is running and makes progress
+ * @param planId shared by the drains that were started together; may be null
+ * @param limitedBy why a running drain begins no further move; null if unknown
  * @param estimatedRemainingMillis whole seconds; null unless the drain is running and can make
  *     progress
  * @param failureReason why the drain as a whole cannot complete, or null
@@ -26,6 +30,9 @@ record DrainView(
     String namespace,
     DrainRecord.State state,
     List<String> to,
+    @Nullable String planId,
+    @Nullable String window,
+    LiveDrain.@Nullable Limit limitedBy,
     int concurrency,
     long maxBytesPerSecond,
     long totalCount,
@@ -60,12 +67,25 @@ record DrainView(
       DrainStatus status,
       List<DrainFailure> failures,
       Collection<LiveMove> liveMoves,
+      LiveDrain liveDrain,
       @Nullable String changeToken) {
     long activeBytes = sumTransferredBytes(liveMoves);
+    boolean isWaiting =
+        liveDrain.getIsStalled()
+            || (liveMoves.isEmpty()
+                && (status.verdict() == DrainStatus.Verdict.BLOCKED
+                    || liveDrain.getLimit() == LiveDrain.Limit.PLAN
+                    || !DailyWindows.isOpen(drain.getWindow(), System.currentTimeMillis())));
     return new DrainView(
         drain.getNamespace(),
         drain.getState(),
         List.copyOf(drain.getDestinationsList()),
+        Strings.emptyToNull(drain.getPlanId()),
+        drain.hasWindow() ? DailyWindows.formatWindow(drain.getWindow()) : null,
+        liveDrain.getLimit() == LiveDrain.Limit.NONE
+                || drain.getState() != DrainRecord.State.RUNNING
+            ? null
+            : liveDrain.getLimit(),
         drain.getConcurrency(),
         drain.getMaxBytesPerSecond(),
         drain.getMovedCount() + drain.getRemainingCount(),
@@ -76,10 +96,10 @@ record DrainView(
         drain.getMovedBytes(),
         activeBytes,
         drain.getPlannedBytes(),
-        DrainEstimator.computeBytesPerSecond(drain, activeBytes, System.currentTimeMillis()),
-        status.verdict() == DrainStatus.Verdict.BLOCKED && liveMoves.isEmpty()
-            ? null
-            : estimateRemainingMillis(drain, activeBytes),
+        isWaiting
+            ? 0
+            : DrainDurations.computeBytesPerSecond(drain, activeBytes, System.currentTimeMillis()),
+        isWaiting ? null : estimateRemainingMillis(drain, activeBytes),
         drain.getStartedAtMillis(),
         drain.getFinishedAtMillis(),
         Strings.emptyToNull(drain.getFailureReason()),
@@ -97,7 +117,7 @@ record DrainView(
       return null;
     }
     long millis =
-        DrainEstimator.estimateRemainingMillis(drain, activeBytes, System.currentTimeMillis());
+        DrainDurations.estimateRemainingMillis(drain, activeBytes, System.currentTimeMillis());
     return Math.ceilDiv(millis, 1000) * 1000;
   }
 }

@@ -1,49 +1,95 @@
 package dev.mover.gateway.api.drain;
 
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.Empty;
+import dev.mover.directory.ClusterWorkReader;
 import dev.mover.directory.DirectoryClient;
-import dev.mover.gateway.api.client.DirectoryCalls;
+import dev.mover.gateway.api.client.UpgradeCheck;
 import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.api.request.ApiRoute;
 import dev.mover.gateway.api.request.Parameters;
 import dev.mover.gateway.http.HttpError;
+import dev.mover.protocol.BusyCopies;
 import dev.mover.protocol.CopyRecord;
-import dev.mover.protocol.DirectoryCommand;
+import dev.mover.protocol.DirectoryQuery;
+import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.ListCopiesRequest;
 import dev.mover.protocol.ListCopiesResponse;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.PlanDrainRequest;
+import dev.mover.protocol.PlanDrainResponse;
+import dev.mover.protocol.directory.Drains;
+import dev.mover.protocol.directory.Namespaces;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.plan.ClusterWork;
 import dev.mover.protocol.plan.DrainEstimator;
+import dev.mover.protocol.plan.LoadRebalancePlanner;
 import dev.mover.protocol.plan.RebalancePlanner;
+import dev.mover.protocol.plan.SpaceClaims;
 import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.service.StorageMethods;
+import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Frees space in one namespace by starting a partial drain of its largest resources. */
+/** Frees space in one namespace, or lowers its load, by starting a partial drain. */
 public final class RebalanceRoutes {
   private static final int PAGE_SIZE = 1000;
   private static final Duration PAGE_TIMEOUT = Duration.ofMinutes(1);
+  private static final int LISTED_RESOURCE_COUNT = 100;
+  private static final int NAMESPACE_CONCURRENCY = 16;
 
-  /** {@code drain} is null for a dry run, and if no resource is selected. */
-  record RebalanceView(long targetBytes, DrainPlanView plan, @Nullable DrainView drain) {}
+  enum Criterion {
+    SPACE,
+    LOAD
+  }
+
+  /**
+   * @param resources the first of the selected ones
+   * @param drain null for a dry run, and if no resource is selected
+   */
+  record RebalanceView(
+      long targetBytes,
+      DrainPlanView plan,
+      List<SelectedView> resources,
+      @Nullable DrainView drain) {}
+
+  record SelectedView(String name, long sizeBytes) {}
 
   /** The sizes of movable resources by id, and the bytes that earlier moves will free. */
   private record Inventory(Map<String, Long> sizesBytes, long outboundBytes) {}
 
+  /** {@code sizesBytes} has the selected resources by id, in the order of their priority. */
+  private record Choice(
+      String source,
+      Collection<String> destinations,
+      long targetBytes,
+      Map<String, Long> sizesBytes) {}
+
   private final DirectoryClient directory;
   private final NamespaceLocator namespaces;
+  private final DrainStarter starter;
   private final DrainInspector inspector;
 
-  public RebalanceRoutes(
-      DirectoryClient directory, NamespaceLocator namespaces, DrainInspector inspector) {
-    this.directory = directory;
-    this.namespaces = namespaces;
+  public RebalanceRoutes(DrainStarter starter, DrainInspector inspector) {
+    this.directory = starter.directory();
+    this.namespaces = starter.topology();
+    this.starter = starter;
     this.inspector = inspector;
   }
 
@@ -52,39 +98,69 @@ public final class RebalanceRoutes {
         ApiRoute.forPost(
             "/rebalances",
             this::rebalanceNamespace,
-            "namespace",
-            "to",
-            "sizeBytes",
-            "concurrency",
-            "maxBytesPerSecond",
-            "dryRun"));
+            DrainOptions.listFields("namespace", "by", "sizeBytes", "dryRun")));
   }
 
   private RebalanceView rebalanceNamespace(ApiRequest request) throws IOException {
     Parameters parameters = request.parameters();
     boolean dryRun = parameters.getBooleanOrDefault("dryRun", false);
-    PlanDrainRequest requested = DrainRoutes.parseOptions(parameters);
-    String name = requested.getNamespace();
-    List<NamespaceStatus> cluster = directory.getCompleteClusterView().getNamespacesList();
-    NamespaceStatus source = getAvailableNamespace(cluster, name);
+    PlanDrainRequest requested =
+        DrainOptions.parseOptions(parameters, List.of(parameters.getStringOrEmpty("namespace")));
+    starter.checkUpgraded(requested);
+    ClusterWork work =
+        ClusterWorkReader.readWork(
+            directory, directory.getCompleteClusterView().getNamespacesList());
     for (String destination : requested.getDestinationsList()) {
-      getAvailableNamespace(cluster, destination);
+      getAvailableNamespace(work.namespaces(), destination);
     }
-    List<NamespaceStatus> destinations =
-        RebalancePlanner.selectDestinations(source, cluster, requested.getDestinationsList());
-    if (destinations.isEmpty()) {
-      throw HttpError.refused(
-          "cannot rebalance "
-              + name
-              + ": no destination is open, available and less full, with all its replicas");
-    }
+    Choice choice =
+        parameters.hasField("by")
+                && parameters.getEnum("by", List.of(Criterion.values())) == Criterion.LOAD
+            ? chooseByLoad(parameters, requested, work)
+            : chooseBySpace(parameters, requested, work);
+    String name = choice.source();
     PlanDrainRequest options =
         requested.toBuilder()
+            .setNamespace(name)
             .clearDestinations()
-            .addAllDestinations(
-                destinations.stream().map(status -> status.getRecord().getName()).toList())
+            .addAllDestinations(choice.destinations())
+            .addAllResourceIds(choice.sizesBytes().keySet())
             .build();
+    DrainEstimator estimator = new DrainEstimator(options, work);
+    estimator.addSource(name, choice.sizesBytes().values(), /* isComplete= */ true);
+    PlanDrainResponse plan = estimator.createPlan();
+    List<SelectedView> resources = describeResources(choice.sizesBytes());
+    DrainView drain = null;
+    if (!dryRun && !choice.sizesBytes().isEmpty()) {
+      if (!plan.getFits()) {
+        throw HttpError.refused("cannot rebalance " + name + ": " + plan.getDetail());
+      }
+      DrainStarter.Selection selection =
+          new DrainStarter.Selection(
+              options,
+              ImmutableListMultimap.<String, String>builder()
+                  .putAll(name, options.getResourceIdsList())
+                  .build(),
+              List.of());
+      drain = inspector.describeDrain(starter.recordDrains(request, selection, plan).getFirst());
+    }
+    return new RebalanceView(
+        choice.targetBytes(), DrainPlanView.from(name, plan), resources, drain);
+  }
+
+  private Choice chooseBySpace(Parameters parameters, PlanDrainRequest requested, ClusterWork work)
+      throws IOException {
+    List<NamespaceStatus> cluster = SpaceClaims.subtractAllClaims(work);
+    NamespaceStatus source =
+        Collections.max(
+            listSources(requested, cluster, work.drains()),
+            Comparator.comparingDouble(
+                status -> RebalancePlanner.computeUtilization(List.of(status))));
+    String name = source.getRecord().getName();
     Inventory inventory = readInventory(name);
+    List<NamespaceStatus> destinations =
+        RebalancePlanner.selectDestinations(source, cluster, requested.getDestinationsList());
+    checkDestinations(name, destinations, "open, available and less full");
     NamespaceStatus sweptSource =
         source.toBuilder().setFreeBytes(source.getFreeBytes() + inventory.outboundBytes()).build();
     long targetBytes =
@@ -93,27 +169,91 @@ public final class RebalanceRoutes {
             1,
             Long.MAX_VALUE,
             RebalancePlanner.computeExcessBytes(sweptSource, destinations));
-    Map<String, Long> selected =
-        RebalancePlanner.selectResources(inventory.sizesBytes(), targetBytes);
-    DrainPlanView plan =
-        DrainPlanView.from(name, DrainEstimator.planDrain(options, selected.values(), cluster));
-    if (dryRun || selected.isEmpty()) {
-      return new RebalanceView(targetBytes, plan, null);
-    }
-    if (!plan.fits()) {
-      throw HttpError.refused("cannot rebalance " + name + ": " + plan.detail());
-    }
-    DirectoryCommand.Builder start =
-        request
-            .createCommand()
-            .setStartDrain(
-                DrainRoutes.createStart(options)
-                    .setPlannedBytes(plan.totalBytes())
-                    .addAllResourceIds(selected.keySet()));
-    return new RebalanceView(
+    return new Choice(
+        name,
+        listNames(destinations),
         targetBytes,
-        plan,
-        inspector.describeDrain(DirectoryCalls.executeOrThrow(directory, start).getDrain()));
+        RebalancePlanner.selectResources(inventory.sizesBytes(), targetBytes));
+  }
+
+  private Choice chooseByLoad(Parameters parameters, PlanDrainRequest requested, ClusterWork work)
+      throws IOException {
+    UpgradeCheck.checkAllNodesUpgraded(starter.topology(), "a rebalance by load");
+    List<NamespaceStatus> sources = listSources(requested, work.namespaces(), work.drains());
+    Map<String, List<BusyCopies.BusyCopy>> copiesByName = readBusyCopies(work.namespaces());
+    Function<String, Double> rates =
+        name -> LoadRebalancePlanner.sumRates(copiesByName.getOrDefault(name, List.of()));
+    NamespaceStatus source =
+        Collections.max(
+            sources, Comparator.comparing(status -> rates.apply(status.getRecord().getName())));
+    String name = source.getRecord().getName();
+    List<NamespaceStatus> destinations =
+        RebalancePlanner.listAvailable(source, work.namespaces(), requested.getDestinationsList());
+    checkDestinations(name, destinations, "open and available");
+    Map<String, Double> destinationRates =
+        new HashMap<>(Maps.toMap(listNames(destinations), rates::apply));
+    // The load that another drain has yet to move is divided among the drain's destinations.
+    for (DrainRecord drain : work.drains()) {
+      if (Drains.isUnfinished(drain)) {
+        double addedRate =
+            rates.apply(drain.getNamespace()) / Math.max(1, drain.getDestinationsCount());
+        drain
+            .getDestinationsList()
+            .forEach(
+                other -> destinationRates.computeIfPresent(other, (_, rate) -> rate + addedRate));
+      }
+    }
+    LoadRebalancePlanner.Selection selection =
+        LoadRebalancePlanner.selectCopies(
+            copiesByName.getOrDefault(name, List.of()),
+            destinationRates,
+            parameters.getLongOrDefault("sizeBytes", 1, Long.MAX_VALUE, Long.MAX_VALUE));
+    Map<String, Long> sizesBytes = new LinkedHashMap<>();
+    selection
+        .copies()
+        .forEach(copy -> sizesBytes.put(copy.getId().getResourceId(), copy.getSizeBytes()));
+    return new Choice(
+        name,
+        selection.destinations(),
+        sizesBytes.values().stream().mapToLong(Long::longValue).sum(),
+        sizesBytes);
+  }
+
+  /**
+   * Returns the requested source, or else every available namespace without an unfinished drain.
+   */
+  private static List<NamespaceStatus> listSources(
+      PlanDrainRequest requested, List<NamespaceStatus> cluster, List<DrainRecord> drains)
+      throws HttpError {
+    if (!requested.getNamespace().isEmpty()) {
+      return List.of(getAvailableNamespace(cluster, requested.getNamespace()));
+    }
+    Set<String> excludedNames = new HashSet<>(requested.getDestinationsList());
+    drains.stream()
+        .filter(Drains::isUnfinished)
+        .forEach(drain -> excludedNames.add(drain.getNamespace()));
+    List<NamespaceStatus> sources =
+        cluster.stream()
+            .filter(status -> status.getAvailable() && !Namespaces.isVacated(status.getRecord()))
+            .filter(status -> !excludedNames.contains(status.getRecord().getName()))
+            .toList();
+    if (sources.isEmpty()) {
+      throw HttpError.refused("cannot rebalance: no available namespace can be the source");
+    }
+    return sources;
+  }
+
+  private static void checkDestinations(
+      String source, List<NamespaceStatus> destinations, String condition) throws HttpError {
+    if (destinations.isEmpty()) {
+      throw HttpError.refused(
+          "cannot rebalance %s: no destination is %s, with all its replicas"
+              .formatted(source, condition));
+    }
+  }
+
+  private static List<String> listNames(List<NamespaceStatus> statuses) {
+    return statuses.stream().map(status -> status.getRecord().getName()).toList();
   }
 
   @CanIgnoreReturnValue
@@ -128,6 +268,34 @@ public final class RebalanceRoutes {
       throw HttpError.unavailable("namespace " + name + " has no leader");
     }
     return namespace;
+  }
+
+  private Map<String, List<BusyCopies.BusyCopy>> readBusyCopies(List<NamespaceStatus> cluster)
+      throws IOException {
+    Map<String, List<BusyCopies.BusyCopy>> copiesByName = new ConcurrentHashMap<>();
+    ParallelTasks.runAllCalls(
+        listNames(cluster.stream().filter(NamespaceStatus::getAvailable).toList()),
+        NAMESPACE_CONCURRENCY,
+        name ->
+            copiesByName.put(
+                name,
+                namespaces
+                    .getClient(name)
+                    .call(StorageMethods.LIST_BUSY_COPIES, Empty.getDefaultInstance(), PAGE_TIMEOUT)
+                    .getCopiesList()));
+    return copiesByName;
+  }
+
+  private List<SelectedView> describeResources(Map<String, Long> sizesBytes) throws IOException {
+    DirectoryQuery.Builder query = DirectoryQuery.newBuilder();
+    query
+        .getResourceIdsBuilder()
+        .addAllIds(Iterables.limit(sizesBytes.keySet(), LISTED_RESOURCE_COUNT));
+    return directory.query(query.build()).getResourcesList().stream()
+        .map(
+            resource ->
+                new SelectedView(resource.getName(), sizesBytes.getOrDefault(resource.getId(), 0L)))
+        .toList();
   }
 
   private Inventory readInventory(String namespace) throws IOException {

@@ -63,7 +63,8 @@ final class DrainRoutesTest {
         Coordinators coordinators = new Coordinators(client, topology, directory);
         DrainInspector inspector = new DrainInspector(directory, topology, coordinators);
 
-        requestPlan(new DrainRoutes(directory, cache, coordinators, inspector));
+        requestPlan(
+            new DrainRoutes(new DrainStarter(directory, cache, topology, coordinators), inspector));
       }
     }
 

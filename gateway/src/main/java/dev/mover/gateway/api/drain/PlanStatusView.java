@@ -1,0 +1,84 @@
+package dev.mover.gateway.api.drain;
+
+import com.google.common.collect.Sets;
+import com.google.common.net.HostAndPort;
+import dev.mover.protocol.ClusterView;
+import dev.mover.protocol.DrainRecord;
+import dev.mover.protocol.NamespaceRecord;
+import dev.mover.protocol.NamespaceStatus;
+import dev.mover.protocol.NodeAddress;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * The JSON form of several drains.
+ *
+ * @param state the first of FAILED, RUNNING, PAUSED, CANCELLED and COMPLETED that a drain has
+ * @param safeToSwitchOff every one of the namespaces is EMPTY
+ * @param emptyNodes the members of the EMPTY namespaces
+ * @param emptyHosts the hosts that run only such nodes, and so can be switched off
+ */
+record PlanStatusView(
+    DrainRecord.State state,
+    long totalCount,
+    long remainingCount,
+    long movedCount,
+    long failedCount,
+    long movedBytes,
+    long plannedBytes,
+    long bytesPerSecond,
+    boolean safeToSwitchOff,
+    List<String> emptyNodes,
+    List<String> emptyHosts,
+    List<DrainView> drains) {
+  private static final List<DrainRecord.State> STATE_PRECEDENCE =
+      List.of(
+          DrainRecord.State.FAILED,
+          DrainRecord.State.RUNNING,
+          DrainRecord.State.PAUSED,
+          DrainRecord.State.CANCELLED,
+          DrainRecord.State.COMPLETED);
+
+  static PlanStatusView from(List<DrainView> drains, ClusterView cluster) {
+    Set<String> emptyNames =
+        drains.stream()
+            .filter(drain -> drain.status().safeToSwitchOff())
+            .map(DrainView::namespace)
+            .collect(Collectors.toSet());
+    List<NodeAddress> emptyNodes = new ArrayList<>();
+    List<NodeAddress> otherNodes = new ArrayList<>(cluster.getDirectoryMembersList());
+    cluster.getCoordinatorsList().forEach(heartbeat -> otherNodes.add(heartbeat.getNode()));
+    cluster.getGatewaysList().forEach(heartbeat -> otherNodes.add(heartbeat.getNode()));
+    for (NamespaceStatus status : cluster.getNamespacesList()) {
+      NamespaceRecord namespace = status.getRecord();
+      (emptyNames.contains(namespace.getName()) ? emptyNodes : otherNodes)
+          .addAll(namespace.getMembersList());
+    }
+    return new PlanStatusView(
+        drains.stream()
+            .map(DrainView::state)
+            .min(Comparator.comparingInt(STATE_PRECEDENCE::indexOf))
+            .orElse(DrainRecord.State.COMPLETED),
+        drains.stream().mapToLong(DrainView::totalCount).sum(),
+        drains.stream().mapToLong(DrainView::remainingCount).sum(),
+        drains.stream().mapToLong(DrainView::movedCount).sum(),
+        drains.stream().mapToLong(DrainView::failedCount).sum(),
+        drains.stream().mapToLong(DrainView::movedBytes).sum(),
+        drains.stream().mapToLong(DrainView::plannedBytes).sum(),
+        drains.stream().mapToLong(DrainView::bytesPerSecond).sum(),
+        !drains.isEmpty() && emptyNames.size() == drains.size(),
+        emptyNodes.stream().map(NodeAddress::getNodeId).toList(),
+        List.copyOf(Sets.difference(listHosts(emptyNodes), listHosts(otherNodes))),
+        drains);
+  }
+
+  private static Set<String> listHosts(List<NodeAddress> nodes) {
+    return nodes.stream()
+        .map(node -> HostAndPort.fromString(node.getAddress()).getHost())
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+}

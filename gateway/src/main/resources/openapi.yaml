@@ -814,6 +814,71 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/Namespace'}}}
         default: {$ref: '#/components/responses/Error'}
+  /namespaces/{namespace}/label:
+    post:
+      operationId: labelNamespace
+      summary: Set labels, and remove those with an empty value
+      parameters:
+      - {name: namespace, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [labels]
+              properties:
+                labels: {type: array, items: {type: string, description: KEY=VALUE}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Namespace'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /placement-rules:
+    post:
+      operationId: setPlacementRule
+      summary: Confine the names with a prefix to namespaces with labels
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [prefix, labels]
+              properties:
+                prefix: {type: string}
+                labels: {type: array, items: {type: string, description: KEY=VALUE}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/PlacementRule'}}}
+        default: {$ref: '#/components/responses/Error'}
+    get:
+      operationId: listPlacementRules
+      summary: List the rules, with the namespaces that each permits
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/PlacementRulePage'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /placement-rules/delete:
+    post:
+      operationId: deletePlacementRule
+      summary: Delete the rule of a prefix
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [prefix]
+              properties:
+                prefix: {type: string}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/PlacementRule'}}}
+        default: {$ref: '#/components/responses/Error'}
   /namespaces/{namespace}/remove:
     post:
       operationId: removeNamespace
@@ -1367,6 +1432,8 @@ components:
         unexplained: {type: array, items: {$ref: '#/components/schemas/UnexplainedPath'}}
         saved: {type: array, items: {$ref: '#/components/schemas/UnexplainedPath'}}
         errors: {type: array, items: {type: string}}
+        placementViolations: {type: array, maxItems: 10000, items: {$ref: '#/components/schemas/PlacementViolation'}}
+        zoneViolations: {type: array, items: {$ref: '#/components/schemas/ZoneViolation'}}
         underReplicated:
           description: Only in an audit
           type: array
@@ -1422,7 +1489,37 @@ components:
         freeBytes: {type: integer, format: int64}
         capacityBytes: {type: integer, format: int64}
         writesPerSecond: {type: number}
+        labels: {type: object, additionalProperties: {type: string}}
+        violations: {type: array, maxItems: 100, description: Only after a change, items: {$ref: '#/components/schemas/PlacementViolation'}}
         members: {type: array, items: {$ref: '#/components/schemas/Node'}}
+    PlacementRule:
+      type: object
+      required: [prefix]
+      properties:
+        prefix: {type: string}
+        labels: {type: object, additionalProperties: {type: string}}
+        namespaces: {type: array, items: {type: string}}
+        violations: {type: array, maxItems: 100, description: Only after a change, items: {$ref: '#/components/schemas/PlacementViolation'}}
+    PlacementRulePage:
+      type: object
+      required: [items, nextCursor]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/PlacementRule'}}
+        nextCursor: {oneOf: [{type: string}, {type: 'null'}]}
+    PlacementViolation:
+      type: object
+      required: [name, namespace, role, prefix]
+      properties:
+        name: {type: string}
+        namespace: {type: string}
+        role: {type: string, enum: [CURRENT, STAGING, OLD, ABORTED, DIVERGED, PURGED]}
+        prefix: {type: string}
+    ZoneViolation:
+      type: object
+      required: [namespace, detail]
+      properties:
+        namespace: {type: string}
+        detail: {type: string}
     Directory:
       type: object
       required: [rebuildable, featureLevel, epochFloor, namespaces]

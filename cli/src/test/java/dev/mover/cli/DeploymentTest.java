@@ -81,6 +81,8 @@ class DeploymentTest {
       ns-2-a | NS-1-A | both have the id ns-1-a
       "ns-2", "host": "host-3 | "ns-3", "host": "host-3 | namespace ns-2 has 2 nodes
       host-3.example.com", "port": 7102 | host-2.example.com", "port": 7103 | a replica of namespace ns-2
+      "ns-2", | "ns-2", "labels": {"zone": "a"}, | a replica of namespace ns-2 in zone a
+      "ns-2", | "ns-2", "labels": {"zone": ""}, | 'zone' must be
       host-1.example.com | ../host | must be a DNS name
       , "nbdPort": 10809 | '' | is required for role gateway
       oldCopyRetention | retention | unknown setting

@@ -5,6 +5,7 @@ import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterrup
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import dev.mover.protocol.BusyCopies;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
@@ -18,6 +19,7 @@ import dev.mover.protocol.ReconcileRequest;
 import dev.mover.protocol.SentPieces;
 import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.protocol.directory.Drains;
+import dev.mover.protocol.directory.PlacementRules;
 import dev.mover.protocol.plan.ClusterWork;
 import dev.mover.protocol.plan.DrainAdmission;
 import dev.mover.protocol.plan.DrainScheduler;
@@ -172,21 +174,29 @@ final class DrainDriver implements MoveObserver {
       hasListedSource = true;
       return;
     }
-    Map<String, Long> epochs = new HashMap<>();
+    List<Candidate> listed = new ArrayList<>();
     cluster.forEachResource(
         DirectoryQuery.newBuilder().setDrainCandidates(drain.getNamespace()),
-        resource -> epochs.put(resource.getId(), resource.getRoute().getEpoch()));
-    if (epochs.isEmpty()) {
+        resource ->
+            listed.add(
+                new Candidate(
+                    resource.getId(), resource.getRoute().getEpoch(), 0, resource.getName())));
+    if (listed.isEmpty()) {
       return;
     }
-    if (!sizesBytes.keySet().containsAll(epochs.keySet())) {
+    if (!listed.stream().map(Candidate::resourceId).allMatch(sizesBytes::containsKey)) {
       cluster.storage().listCandidates(drain.getNamespace(), Deadline.NONE, this::recordSizes);
     }
     // An operator may have opened a destination just before starting or resuming the drain.
     cluster.topology().refresh();
-    List<Candidate> candidates = new ArrayList<>();
-    epochs.forEach(
-        (id, epoch) -> candidates.add(new Candidate(id, epoch, sizesBytes.getOrDefault(id, 0L))));
+    listed.replaceAll(
+        copy ->
+            new Candidate(
+                copy.resourceId(),
+                copy.epoch(),
+                sizesBytes.getOrDefault(copy.resourceId(), 0L),
+                copy.name()));
+    List<Candidate> candidates = groupByRules(listed);
     Map<String, Double> requestRates = getRequestRates(readBusyCopies());
     synchronized (this) {
       scheduler.replaceCandidates(candidates);
@@ -221,10 +231,19 @@ final class DrainDriver implements MoveObserver {
             drain.getNamespace(),
             sizeDeadline,
             page -> {
-              addCandidates(page);
+              addCandidates(groupByRules(page));
               beginMoves();
               return !stopRequested;
             });
+  }
+
+  /** A run has one destination, so it ends at a resource that needs another. */
+  private List<Candidate> groupByRules(List<Candidate> candidates) {
+    PlacementRules rules = new PlacementRules(cluster.topology().getNamespaces());
+    return rules.listPrefixes().isEmpty()
+        ? candidates
+        : List.copyOf(
+            Multimaps.index(candidates, copy -> rules.classifyName(copy.name())).values());
   }
 
   /** Adds the copies that no earlier listing has had. The directory lists the others again. */
@@ -307,14 +326,7 @@ final class DrainDriver implements MoveObserver {
     List<BusyCopies.BusyCopy> copies = readBusyCopies();
     synchronized (this) {
       if (!drain.getPartial()) {
-        addCandidates(
-            Lists.transform(
-                copies,
-                copy ->
-                    new Candidate(
-                        copy.getId().getResourceId(),
-                        copy.getId().getEpoch(),
-                        copy.getSizeBytes())));
+        addCandidates(Lists.transform(copies, Candidate::from));
       }
       scheduler.setRequestRates(getRequestRates(copies));
       beginMoves();

@@ -6,6 +6,7 @@ import dev.mover.protocol.PlanDrainRequest;
 import dev.mover.protocol.PlanDrainResponse;
 import dev.mover.protocol.plan.ClusterWork;
 import dev.mover.protocol.plan.DrainEstimator;
+import dev.mover.protocol.plan.DrainScheduler;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.time.Deadline;
@@ -46,7 +47,10 @@ final class DrainPlanService {
     DrainEstimator estimator = new DrainEstimator(request, work);
     Set<String> resourceIds = new HashSet<>(request.getResourceIdsList());
     boolean allowsEstimate =
-        request.getAllowsEstimate() && resourceIds.isEmpty() && cluster.isDirectoryUpgraded();
+        request.getAllowsEstimate()
+            && resourceIds.isEmpty()
+            && cluster.isDirectoryUpgraded()
+            && !estimator.hasUnplaceableNames();
     boolean isSampleSufficient = allowsEstimate && estimator.fitsWholeDisks();
     ParallelTasks.runAllCalls(
         sources,
@@ -56,7 +60,7 @@ final class DrainPlanService {
               allowsEstimate
                   ? Deadline.after(isSampleSufficient ? SAMPLING_TIME : SIZE_TIMEOUT)
                   : Deadline.NONE;
-          List<Long> sizesBytes = new ArrayList<>();
+          List<DrainScheduler.Candidate> resources = new ArrayList<>();
           boolean isComplete =
               cluster
                   .storage()
@@ -69,11 +73,11 @@ final class DrainPlanService {
                                 copy ->
                                     resourceIds.isEmpty()
                                         || resourceIds.contains(copy.resourceId()))
-                            .forEach(copy -> sizesBytes.add(copy.sizeBytes()));
+                            .forEach(resources::add);
                         return !isSampleSufficient || !deadline.isExpired();
                       });
           synchronized (estimator) {
-            estimator.addSource(source, sizesBytes, isComplete);
+            estimator.addSource(source, resources, isComplete);
           }
         });
     return estimator.createPlan();

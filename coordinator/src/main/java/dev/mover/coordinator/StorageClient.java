@@ -122,7 +122,7 @@ final class StorageClient {
         if (Copies.isCurrent(page.getRecords(index))) {
           long sizeBytes = page.getSizeBytes(index);
           if (sizeBytes >= 0) {
-            candidates.add(new Candidate(id.getResourceId(), id.getEpoch(), sizeBytes));
+            candidates.add(Candidate.from(page.getRecords(index), sizeBytes));
           }
           isComplete &= sizeBytes >= 0;
         }

@@ -42,8 +42,8 @@ final class BackupService implements Closeable {
 
   /**
    * Call before a committed batch is acknowledged. Returns when its revocations have a backup, and
-   * the available namespaces list the gateways that it registers and the moves that it releases or
-   * cancels.
+   * the available namespaces have its placement policy, the gateways that it registers and the
+   * moves that it releases or cancels.
    */
   void recordBatch(DirectoryBatch batch, DirectoryResults results) throws IOException {
     List<String> revokedTokenIds = new ArrayList<>();
@@ -62,6 +62,7 @@ final class BackupService implements Closeable {
         .anyMatch(
             command ->
                 command.hasRegisterGateway()
+                    || DirectoryCommands.changesPlacementPolicy(command)
                     || command.hasReleaseMove()
                     || command.hasCancelMove())) {
       replicator.updateBackups();

@@ -84,6 +84,7 @@ final class BackupSurvey {
   DirectoryConfiguration getConfiguration() {
     return DirectoryConfiguration.newBuilder()
         .addAllNamespaces(namespaces.values())
+        .setPlacementPolicy(latest.getPlacementPolicy())
         .addAllGatewayIds(latest.getGatewayIdsList())
         .addAllReleasedMoveIds(latest.getReleasedMoveIdsList())
         .addAllCancelledMoveIds(latest.getCancelledMoveIdsList())

@@ -170,6 +170,7 @@ final class DirectoryReconciler {
     record
         .setEpochFloor(pass.epochFloor())
         .addAllNamespaces(configuration.getNamespacesList())
+        .setPlacementPolicy(configuration.getPlacementPolicy())
         .addAllUnreadNamespaces(pass.unreadNamespaces());
     recordPass(directory, record);
     fenceLostEpochs();
@@ -196,6 +197,7 @@ final class DirectoryReconciler {
     BeginRebuild.Builder begin =
         BeginRebuild.newBuilder()
             .setEpochFloor(pass.epochFloor())
+            .setPlacementPolicy(configuration.getPlacementPolicy())
             .addAllPreviousDirectoryIds(survey.listDirectoryIds())
             .addAllNamespaces(configuration.getNamespacesList());
     directory.executeAll(List.of(createCommand().setBeginRebuild(begin).build()));

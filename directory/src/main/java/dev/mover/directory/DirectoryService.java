@@ -212,12 +212,19 @@ final class DirectoryService implements Closeable {
     if (!open.isEmpty() && open.stream().noneMatch(NamespaceStatus::getAvailable)) {
       throw new RpcException(Status.UNAVAILABLE, "no open namespace has reported a leader");
     }
-    boolean hasCandidate = new Placement(open).chooseNamespace(0, _ -> true).isPresent();
+    Placement reported = new Placement(open);
+    boolean hasCandidate =
+        unassigned.stream()
+            .allMatch(
+                command ->
+                    reported
+                        .chooseNamespace(command.getReserveName().getName(), 0, _ -> true)
+                        .isPresent());
     Placement placement =
         new Placement(hasCandidate ? open : redundancyCheck.confirmShortages(open));
     for (DirectoryCommand.Builder command : unassigned) {
       placement
-          .chooseNamespace(0, _ -> true)
+          .chooseNamespace(command.getReserveName().getName(), 0, _ -> true)
           .ifPresent(command.getReserveNameBuilder()::setNamespace);
     }
   }

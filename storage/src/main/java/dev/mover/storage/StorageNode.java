@@ -186,14 +186,7 @@ public final class StorageNode implements Closeable {
             settings.get(Settings.LOG_LEADER_TIMEOUT));
     reporter =
         new StatusReporter(
-            config.namespace(),
-            group,
-            incarnationCheck,
-            state,
-            replicas,
-            repairer,
-            diskSpace,
-            diskWatchdog);
+            config, group, incarnationCheck, state, replicas, repairer, diskSpace, diskWatchdog);
   }
 
   /** Starts the node. The caller holds the lock on the data directory and owns the RPC objects. */

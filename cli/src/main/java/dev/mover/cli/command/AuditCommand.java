@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "audit",
     description =
-        "List leftover copies and unexplained directories with why each is kept, and groups that lack members.")
+        "List leftover copies and unexplained directories with why each is kept, groups that lack members, and what breaks a placement rule.")
 final class AuditCommand extends BaseCommand {
   @Override
   protected void execute() throws IOException {

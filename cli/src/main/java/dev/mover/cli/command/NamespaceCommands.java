@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "namespace",
     addMethodSubcommands = false,
-    description = "Add, list, close and remove namespaces.")
+    description = "Add, list, label, close and remove namespaces.")
 final class NamespaceCommands extends CommandSupport {
   @Command(
       name = "add",
@@ -45,7 +45,18 @@ final class NamespaceCommands extends CommandSupport {
             "copyCount",
             "freeBytes",
             "capacityBytes",
-            "writesPerSecond");
+            "writesPerSecond",
+            "labels");
+  }
+
+  @Command(name = "label", description = "Set labels for placement rules. KEY= removes one.")
+  void labelNamespace(
+      @Parameters(index = "0", paramLabel = "NS") String namespace,
+      @Parameters(index = "1..*", arity = "1..*", paramLabel = "KEY=VALUE") List<String> labels)
+      throws IOException {
+    JsonNode result = connect().post(getPath(namespace) + "/label", Map.of("labels", labels));
+    getOutput().printResult(result, "Labelled namespace " + namespace + ".");
+    PlacementCommands.printViolations(getOutput(), result);
   }
 
   @Command(name = "show", description = "Show a namespace and its members.")

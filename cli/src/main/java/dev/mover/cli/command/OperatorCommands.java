@@ -16,6 +16,7 @@ public final class OperatorCommands implements CommandProvider {
         Map.entry("move", MoveCommands.class),
         Map.entry("namespace", NamespaceCommands.class),
         Map.entry("node", NodeCommands.class),
+        Map.entry("placement", PlacementCommands.class),
         Map.entry("rebalance", RebalanceCommand.class),
         Map.entry("repo", RepositoryCommands.class),
         Map.entry("sweep", SweepCommands.class),

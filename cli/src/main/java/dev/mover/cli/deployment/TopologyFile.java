@@ -7,6 +7,7 @@ import com.google.common.base.Strings;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.net.HostAndPort;
+import dev.mover.protocol.directory.Zones;
 import dev.mover.runtime.config.NodeConfig;
 import dev.mover.runtime.config.NodeRole;
 import dev.mover.runtime.config.Settings;
@@ -68,7 +69,7 @@ record TopologyFile(
 
   /**
    * Throws {@link IllegalArgumentException} unless the nodes form a cluster that survives the loss
-   * of a host's disks.
+   * of a host's disks, or of a zone.
    */
   void validateNodes() {
     Map<String, TopologyNode> owners = new HashMap<>();
@@ -95,6 +96,10 @@ record TopologyFile(
     for (TopologyNode node : listCurrentNodes()) {
       if (TopologyNode.isReplicated(node.parseRole())) {
         claimUnique(owners, "a replica of " + node.describeGroup() + " on " + node.host(), node);
+        String zone = node.labels().get(Zones.LABEL_KEY);
+        if (zone != null) {
+          claimUnique(owners, "a replica of " + node.describeGroup() + " in zone " + zone, node);
+        }
         groups.add(node.describeGroup());
       }
     }
@@ -120,6 +125,7 @@ record TopologyFile(
             .setListenAddress(formatListenAddress(node.port()))
             .setAdvertisedAddress(node.toPeer().address())
             .setPeers(listPeers(node))
+            .setLabels(node.labels())
             .setDirectoryAddresses(
                 listCurrentNodes().stream()
                     .filter(other -> other.parseRole() == NodeRole.DIRECTORY)

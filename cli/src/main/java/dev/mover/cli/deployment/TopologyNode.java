@@ -8,6 +8,8 @@ import dev.mover.runtime.config.NodeConfig;
 import dev.mover.runtime.config.NodeRole;
 import dev.mover.runtime.text.Addresses;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +26,8 @@ record TopologyNode(
     Integer port,
     @Nullable Integer nbdPort,
     @Nullable String dataDirectory,
-    @Nullable String replaces) {
+    @Nullable String replaces,
+    Map<String, String> labels) {
   TopologyNode {
     checkArgument(id != null, "a node has no 'id'");
     NodeConfig.validateIdentifier("id", id);
@@ -32,6 +35,8 @@ record TopologyNode(
         role != null && host != null && port != null,
         "node %s needs 'role', 'host' and 'port'",
         id);
+    labels = Objects.requireNonNullElse(labels, Map.of());
+    NodeConfig.validateLabels("node %s: 'labels'".formatted(id), labels);
     NodeRole parsedRole = NodeRole.parse(role);
     host = Ascii.toLowerCase(Addresses.validateHost(host));
     checkArgument(

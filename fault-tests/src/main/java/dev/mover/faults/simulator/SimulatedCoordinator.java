@@ -147,7 +147,11 @@ final class SimulatedCoordinator {
                 page.getResourcesList().stream()
                     .map(
                         resource ->
-                            new Candidate(resource.getId(), resource.getRoute().getEpoch(), 1))
+                            new Candidate(
+                                resource.getId(),
+                                resource.getRoute().getEpoch(),
+                                1,
+                                resource.getName()))
                     .toList());
           }
           sendQuery(Queries.NAMESPACES, table -> beginMoves(drain, table.getNamespacesList()));

@@ -153,6 +153,8 @@ class MonitoringAcceptanceTest extends ClusterTestBase {
                 Map.of("kind", "repository", "name", "acme/new"))));
     checkPost("/tokens", Map.of("scope", "read", "resource", "*"));
     checkPost("/namespaces/{namespace}/open", Map.of());
+    checkPost("/namespaces/{namespace}/label", Map.of("labels", List.of("region=eu")));
+    checkPost("/placement-rules", Map.of("prefix", "acme/volume", "labels", List.of("region=eu")));
     checkPost("/drains/plan", Map.of("namespace", "ns-2"));
     checkPost("/rebalances", Map.of("namespace", "ns-2", "to", List.of("ns-1"), "dryRun", true));
     Map<String, String> queries =
@@ -179,6 +181,7 @@ class MonitoringAcceptanceTest extends ClusterTestBase {
                     path);
               }
             });
+    checkPost("/placement-rules/delete", Map.of("prefix", "acme/volume"));
   }
 
   private void checkPost(String path, Map<String, ?> fields) {
@@ -210,7 +213,12 @@ class MonitoringAcceptanceTest extends ClusterTestBase {
             name -> assertThat(value.has(name.asText())).as("%s has %s", location, name).isTrue());
     value.forEachEntry(
         (name, property) ->
-            assertMatches(property, schema.path("properties").path(name), location + "." + name));
+            assertMatches(
+                property,
+                schema.has("additionalProperties")
+                    ? schema.get("additionalProperties")
+                    : schema.path("properties").path(name),
+                location + "." + name));
     if (value.isArray()) {
       value.forEach(item -> assertMatches(item, schema.get("items"), location + "[]"));
     }

@@ -9,6 +9,7 @@ import dev.mover.gateway.api.client.Coordinators;
 import dev.mover.gateway.api.cluster.DirectoryRoutes;
 import dev.mover.gateway.api.cluster.NamespaceRoutes;
 import dev.mover.gateway.api.cluster.NodeRoutes;
+import dev.mover.gateway.api.cluster.PlacementRoutes;
 import dev.mover.gateway.api.divergence.DivergenceRoutes;
 import dev.mover.gateway.api.drain.DrainInspector;
 import dev.mover.gateway.api.drain.DrainRoutes;
@@ -74,6 +75,7 @@ public record ApiRoutes(
             new MonitoringRoutes(client, directory, topology, metrics).getRoutes(),
             new NamespaceRoutes(directory, topology, coordinators).getRoutes(),
             new NodeRoutes(client, directory, recorder, topology, directoryAddresses).getRoutes(),
+            new PlacementRoutes(directory, topology).getRoutes(),
             new DirectoryRoutes(directory, cache).getRoutes(),
             new TokenRoutes(directory, cache, topology, tokens, clock).getRoutes())
         .flatMap(List::stream)

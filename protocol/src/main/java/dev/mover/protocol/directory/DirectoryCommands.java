@@ -27,6 +27,8 @@ public final class DirectoryCommands {
       case BEGIN_MOVE -> command.getBeginMove().getDrainId().isEmpty();
       case START_DRAIN,
           START_PLAN,
+          SET_PLACEMENT_RULE,
+          LABEL_NAMESPACE,
           BEGIN_RENAME,
           ROTATE_NAMES,
           RELIST_COPY,
@@ -73,8 +75,13 @@ public final class DirectoryCommands {
   /** Returns whether a member of version 0.3.0 would halt on {@code command}, or misapply it. */
   public static boolean needsUpgradedMembers(DirectoryCommand command) {
     return command.hasStartPlan()
+        || changesPlacementPolicy(command)
         || command.getUpdateDrain().hasWindow()
         || command.getUpdateDrain().getResetsRateBaseline();
+  }
+
+  public static boolean changesPlacementPolicy(DirectoryCommand command) {
+    return command.hasSetPlacementRule() || command.hasLabelNamespace();
   }
 
   public static DirectoryCommand createGatewayRegistration(String nodeId) {
@@ -92,6 +99,7 @@ public final class DirectoryCommands {
         || command.hasRecoverResource()
         || command.hasStartDrain()
         || command.hasStartPlan()
+        || changesPlacementPolicy(command)
         || command.hasUpdateDrain()
         || command.hasFinishRebuild()
         || command.hasSetNamespaceState();

@@ -193,6 +193,7 @@ final class DirectoryQueries {
               .forEach(page::addNamespaces);
       case REVOCATIONS -> scan(tables.revocations, "", query, page).forEach(page::addRevocations);
       case EVENTS -> scan(tables.events, "", query, page).forEach(page::addEvents);
+      case PLACEMENT_RULES -> page.addAllPlacementRules(tables.getPlacementPolicy().getRulesList());
       case SWEEPS -> scan(tables.sweeps, "", query, page).forEach(page::addSweeps);
       case TABLE_UNSPECIFIED, UNRECOGNIZED ->
           throw new IllegalArgumentException("table " + query.getTable() + " is invalid");

@@ -27,8 +27,9 @@ import java.util.Optional;
  *
  * <p>The guards are in {@link ResourceTransitions}, {@link RenameTransitions}, {@link
  * MoveTransitions}, {@link DrainTransitions}, {@link NamespaceTransitions}, {@link
- * RemovalTransitions}, {@link RelistTransitions} and {@link IncarnationTransitions}. Each checks
- * all of its guards before its first write, so a rejected command changes no record.
+ * RemovalTransitions}, {@link RelistTransitions}, {@link PlacementTransitions} and {@link
+ * IncarnationTransitions}. Each checks all of its guards before its first write, so a rejected
+ * command changes no record.
  */
 public final class DirectoryStateMachine {
   /** Applies separately to ended moves, to events about old copies, and to all other events. */
@@ -199,6 +200,8 @@ public final class DirectoryStateMachine {
       case FAIL_DRAIN_RESOURCE -> drains.failResource(command.getFailDrainResource());
       case REGISTER_NAMESPACE -> incarnations.registerNamespace(command);
       case SET_NAMESPACE_STATE -> namespaces.setState(command);
+      case SET_PLACEMENT_RULE -> new PlacementTransitions(tables).setRule(command);
+      case LABEL_NAMESPACE -> new PlacementTransitions(tables).labelNamespace(command);
       case CONFIRM_DRAIN -> drains.confirmDrain(command.getConfirmDrain(), command.getTimeMillis());
       case BEGIN_REMOVAL -> removals.beginRemoval(command);
       case SUSPEND_NAMESPACE -> removals.suspendNamespace(command.getSuspendNamespace());

@@ -7,6 +7,7 @@ import dev.mover.protocol.DrainFailure;
 import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceRecord;
+import dev.mover.protocol.PlacementPolicy;
 import dev.mover.protocol.Reconciliation;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.SettledResource;
@@ -66,6 +67,7 @@ final class DirectoryTables {
   final Table<String> metadata;
 
   private final Table<Reconciliation> reconciliations;
+  private final Table<PlacementPolicy> placementPolicies;
 
   /**
    * The ids of pruned ABORTED moves. A delayed BeginMove of a pruned COMPLETED move needs no entry:
@@ -103,6 +105,7 @@ final class DirectoryTables {
     changes = Table.ofStrings(store, "change");
     metadata = Table.ofStrings(store, "metadata");
     reconciliations = Table.ofMessages(store, "reconciliation", Reconciliation.parser());
+    placementPolicies = Table.ofMessages(store, "placement-policy", PlacementPolicy.parser());
   }
 
   Optional<ResourceRecord> findResourceByName(String name) {
@@ -181,6 +184,14 @@ final class DirectoryTables {
   /** An erased directory may have allocated every epoch up to this one, for any resource. */
   long getEpochFloor() {
     return getCounter(EPOCH_FLOOR);
+  }
+
+  PlacementPolicy getPlacementPolicy() {
+    return placementPolicies.find("current").orElse(PlacementPolicy.getDefaultInstance());
+  }
+
+  void putPlacementPolicy(PlacementPolicy policy) {
+    placementPolicies.put("current", policy);
   }
 
   Optional<Reconciliation> findReconciliation() {

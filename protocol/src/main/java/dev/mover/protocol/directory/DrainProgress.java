@@ -108,7 +108,10 @@ final class DrainProgress {
         drain -> {
           if (drain.getId().equals(move.getDrainId())) {
             drain.setActiveCount(drain.getActiveCount() - 1);
-            boolean isPermanent = abort.getPermanent() || move.getCancelRequested();
+            // After a new rule has cancelled the move, another destination may be permitted.
+            boolean isPermanent =
+                (abort.getPermanent() || move.getCancelRequested())
+                    && !PlacementTransitions.isForbidden(tables, move);
             if (isPermanent || !abort.getIsRelocation()) {
               addFailure(
                   drain,

@@ -62,8 +62,12 @@ final class IncarnationTransitions {
       return;
     }
     boolean wasLost = Namespaces.isLost(getRecord(name));
+    boolean isNew = assessReport(report) == Assessment.NEW;
     NamespaceRecord updated = computeRecord(report);
     tables.namespaces.put(name, updated);
+    if (isNew) {
+      new PlacementTransitions(tables).applyPolicy();
+    }
     if (!wasLost && Namespaces.isLost(updated)) {
       drainProgress.failDrain(name, Namespaces.describeLoss(name), command.getTimeMillis());
       tables.appendEvent(

@@ -132,6 +132,8 @@ final class MoveTransitions {
         name,
         source.getNamespace());
     NamespaceRecord destination = namespaces.requireOpen(begin.getDestination());
+    PlacementTransitions.requirePermitted(tables, destination, name);
+    PlacementTransitions.requirePermitted(tables, destination, resource.getPendingName());
     require(
         !reservesSpace
             || destination.getArrivedBytes() + destination.getReservedBytes() + begin.getSizeBytes()

@@ -63,7 +63,6 @@ final class NamespaceTransitions {
         Namespaces.describeCondition(namespace));
   }
 
-  /** Returns the namespace. */
   NamespaceRecord requireOpen(String name) throws GuardException {
     NamespaceRecord namespace = requireNamespace(name);
     requireNormal(namespace);

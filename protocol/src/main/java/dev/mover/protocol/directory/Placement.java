@@ -91,19 +91,20 @@ public final class Placement {
   }
 
   /**
-   * Returns an {@code eligible} namespace with more than {@code sizeBytes} of usable space, and
-   * inodes for another copy.
+   * Returns an {@code eligible} namespace that may hold {@code name}, with more than {@code
+   * sizeBytes} of usable space and inodes for another copy.
    */
-  public Optional<String> chooseNamespace(long sizeBytes, Predicate<String> eligible) {
-    return chooseForCopies(sizeBytes, 1, eligible);
+  public Optional<String> chooseNamespace(String name, long sizeBytes, Predicate<String> eligible) {
+    return chooseForCopies(name, sizeBytes, 1, eligible);
   }
 
   /**
    * Like {@link #chooseNamespace}, for {@code copyCount} copies with {@code sizeBytes} together.
    */
   public Optional<String> chooseForCopies(
-      long sizeBytes, int copyCount, Predicate<String> eligible) {
+      String name, long sizeBytes, int copyCount, Predicate<String> eligible) {
     return chooseCandidate(
+        name,
         sizeBytes,
         copyCount,
         candidate ->
@@ -116,17 +117,19 @@ public final class Placement {
    * Like {@link #chooseNamespace}, with {@code backlogs} in place of the counts of pending copies.
    * A backlog includes the new copy, and is infinite for a namespace that is not eligible.
    */
-  public Optional<String> chooseByBacklog(long sizeBytes, ToDoubleFunction<String> backlogs) {
-    return chooseCandidate(sizeBytes, 1, candidate -> backlogs.applyAsDouble(candidate.name));
+  public Optional<String> chooseByBacklog(
+      String name, long sizeBytes, ToDoubleFunction<String> backlogs) {
+    return chooseCandidate(name, sizeBytes, 1, candidate -> backlogs.applyAsDouble(candidate.name));
   }
 
   private Optional<String> chooseCandidate(
-      long sizeBytes, int copyCount, ToDoubleFunction<Candidate> backlogs) {
+      String name, long sizeBytes, int copyCount, ToDoubleFunction<Candidate> backlogs) {
     double minCost = Double.POSITIVE_INFINITY;
     for (Candidate candidate : candidates) {
       boolean fits =
           candidate.usableBytes > sizeBytes
-              && candidate.getPendingCount() + copyCount <= candidate.freeReplicaCount;
+              && candidate.getPendingCount() + copyCount <= candidate.freeReplicaCount
+              && PlacementRules.permitsName(candidate.status.getRecord(), name);
       double load = 1 + candidate.status.getWritesPerSecond() / referenceWritesPerSecond;
       candidate.cost =
           fits

@@ -78,6 +78,9 @@ final class RebuildTransitions {
         configuration.addReleasedMoveIds(moveId);
       }
     }
+    if (tables.getPlacementPolicy().getVersion() > 0) {
+      configuration.setPlacementPolicy(tables.getPlacementPolicy());
+    }
     return configuration.addAllGatewayIds(tables.gateways.listAll("")).build();
   }
 
@@ -97,11 +100,13 @@ final class RebuildTransitions {
       String name = namespace.getName();
       tables.namespaces.put(name, copyCounts(getNamespace(name), namespace));
     }
+    new PlacementTransitions(tables).restorePolicy(begin.getPlacementPolicy());
   }
 
   /** Also restores the registrations and the removals that only the backups have. */
   void recordReconciliation(Reconciliation pass, long timeMillis) {
-    tables.putReconciliation(pass.toBuilder().clearEpochFloor().clearNamespaces().build());
+    tables.putReconciliation(
+        pass.toBuilder().clearEpochFloor().clearNamespaces().clearPlacementPolicy().build());
     raiseEpochFloor(pass.getEpochFloor());
     for (NamespaceRecord backup : pass.getNamespacesList()) {
       String name = backup.getName();
@@ -120,6 +125,7 @@ final class RebuildTransitions {
       }
       tables.namespaces.put(name, own);
     }
+    new PlacementTransitions(tables).restorePolicy(pass.getPlacementPolicy());
   }
 
   private NamespaceRecord getNamespace(String name) {

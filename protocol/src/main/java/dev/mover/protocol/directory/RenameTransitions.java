@@ -60,6 +60,13 @@ final class RenameTransitions {
       resources.requireAvailableName(newName, resource.getId());
     }
     if (!resource.getName().equals(newName)) {
+      for (CopyLocation copy : resource.getCopiesList()) {
+        if (copy.getRole() == CopyLocation.Role.CURRENT
+            || copy.getRole() == CopyLocation.Role.STAGING) {
+          PlacementTransitions.requirePermitted(
+              tables, tables.namespaces.get(copy.getRoute().getNamespace()), newName);
+        }
+      }
       ResourceRecord.Builder updated = setPendingName(resource, newName, tables.getEpochFloor());
       if (DirectoryCommands.hasRevisedRules(command)) {
         reserveNames(updated, Resources::isOldCopy, List.of(resource.getName()));

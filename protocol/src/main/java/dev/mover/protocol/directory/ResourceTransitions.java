@@ -71,10 +71,14 @@ final class ResourceTransitions {
         id);
     requireValidSpec(reserve.getSpec());
     requireAvailableName(reserve.getName(), id);
-    require(
-        !reserve.getNamespace().isEmpty(),
-        "no namespace is open to placement and has free space and all its replicas");
-    namespaces.requireOpen(reserve.getNamespace());
+    if (reserve.getNamespace().isEmpty()) {
+      require(
+          false,
+          "no namespace is open to placement and has free space and all its replicas%s",
+          PlacementTransitions.describeRequirement(tables, reserve.getName()));
+    }
+    PlacementTransitions.requirePermitted(
+        tables, namespaces.requireOpen(reserve.getNamespace()), reserve.getName());
 
     Route route =
         Route.newBuilder()

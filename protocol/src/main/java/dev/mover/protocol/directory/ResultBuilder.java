@@ -59,6 +59,8 @@ final class ResultBuilder {
       case RESTORE_RESOURCE -> addResource(command.getRestoreResource().getResource().getId());
       case BEGIN_REBUILD,
           START_PLAN,
+          SET_PLACEMENT_RULE,
+          LABEL_NAMESPACE,
           FINISH_REBUILD,
           RECORD_RECONCILIATION,
           ROTATE_NAMES,

@@ -18,6 +18,8 @@ import java.util.Map;
  */
 public final class DrainAdmission {
   /**
+   * What one drain may do until the next listing.
+   *
    * @param drain the record that the scheduler follows: PAUSED while the drain waits, and with its
    *     share of the plan's bandwidth
    * @param limit WINDOW or PLAN while the drain waits, and otherwise NONE

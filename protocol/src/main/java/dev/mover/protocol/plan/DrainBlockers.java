@@ -3,6 +3,7 @@ package dev.mover.protocol.plan;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyLocation;
 import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.DrainFailure;
 import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.LiveDrain;
 import dev.mover.protocol.LiveMove;
@@ -193,13 +194,16 @@ final class DrainBlockers {
       }
       blocker.ifPresent(this::addBlocker);
     }
-    boolean lacksSpace =
+    boolean isInsufficient =
         drain.getState() == DrainRecord.State.FAILED
             && observation.failures().stream()
+                .map(DrainFailure::getReason)
                 .anyMatch(
-                    failure -> failure.getReason().startsWith(DrainScheduler.NO_SPACE_REASON));
+                    reason ->
+                        reason.startsWith(DrainScheduler.NO_SPACE_REASON)
+                            || reason.equals(DrainScheduler.NO_LABELS_REASON));
     Optional<Blocker> alternative =
-        hasDestination && !lacksSpace ? Optional.empty() : describeOtherDestinations();
+        hasDestination && !isInsufficient ? Optional.empty() : describeOtherDestinations();
     alternative.ifPresent(this::addBlocker);
     if (!hasDestination && !isExplained && alternative.isEmpty()) {
       addBlocker(

@@ -4,7 +4,9 @@ import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.PlanDrainRequest;
 import dev.mover.protocol.PlanDrainResponse;
 import dev.mover.protocol.directory.Placement;
+import dev.mover.protocol.directory.PlacementRules;
 import dev.mover.protocol.directory.Redundancy;
+import dev.mover.protocol.plan.DrainScheduler.Candidate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -21,8 +24,10 @@ import java.util.stream.Stream;
  * other work leaves, and estimates the time. Plans once; not thread-safe.
  */
 public final class DrainEstimator {
-  /** Resources that are placed together. */
-  private record Group(int resourceCount, long sizeBytes) {}
+  /**
+   * Resources that are placed together. The rules treat all like the first, which has {@code name}.
+   */
+  private record Group(String name, int destinationCount, int resourceCount, long sizeBytes) {}
 
   /** This many of a source's resources are placed singly, and the rest in this many groups. */
   private static final int GROUP_COUNT = 1_000;
@@ -31,6 +36,7 @@ public final class DrainEstimator {
   private final ClusterWork work;
   private final List<NamespaceStatus> permitted;
   private final SpaceClaims claims;
+  private final PlacementRules rules;
   private final List<Group> groups = new ArrayList<>();
   private final Map<String, PlanDrainResponse.Source> sourcesByName = new HashMap<>();
   private boolean isExtrapolated;
@@ -46,6 +52,7 @@ public final class DrainEstimator {
             .filter(status -> !sources.contains(status.getRecord().getName()))
             .toList();
     claims = createClaims();
+    rules = new PlacementRules(permitted);
   }
 
   public static List<String> listSources(PlanDrainRequest request) {
@@ -58,7 +65,8 @@ public final class DrainEstimator {
   public boolean fitsWholeDisks() {
     List<NamespaceStatus> sources =
         listSources(request).stream().flatMap(name -> work.findNamespace(name).stream()).toList();
-    return sources.stream().allMatch(source -> source.getCapacityBytes() > 0)
+    return rules.listPrefixes().isEmpty()
+        && sources.stream().allMatch(source -> source.getCapacityBytes() > 0)
         && createPlacement()
             .hasTotalSpace(
                 sources.stream()
@@ -68,31 +76,53 @@ public final class DrainEstimator {
   }
 
   /**
-   * Takes the size of one replica of each resource that leaves {@code namespace}, or of a sample of
-   * them if {@code isComplete} is false.
+   * Returns whether the rules leave some names without a destination, which a sample could miss.
    */
-  public void addSource(String namespace, Collection<Long> sizesBytes, boolean isComplete) {
-    List<Long> sorted = sizesBytes.stream().sorted(Comparator.reverseOrder()).toList();
-    for (int start = 0, count; start < sorted.size(); start += count) {
-      count =
-          start < GROUP_COUNT ? 1 : Math.min(sorted.size() - start, sorted.size() / GROUP_COUNT);
-      groups.add(new Group(count, sumSizes(sorted.subList(start, start + count))));
-    }
+  public boolean hasUnplaceableNames() {
+    return rules.listPrefixes().stream().anyMatch(prefix -> countCompliant(prefix) == 0);
+  }
+
+  /**
+   * Takes the resources that leave {@code namespace}, or a sample if {@code isComplete} is false.
+   */
+  public void addSource(String namespace, Collection<Candidate> resources, boolean isComplete) {
+    resources.stream()
+        .sorted(Comparator.comparingLong(Candidate::sizeBytes).reversed())
+        .collect(Collectors.groupingBy(resource -> rules.classifyName(resource.name())))
+        .forEach(this::addGroups);
     long resourceCount =
         isComplete
-            ? sorted.size()
+            ? resources.size()
             : work.findNamespace(namespace)
                 .map(status -> status.getRecord().getResourceCount())
                 .orElse(0L);
-    double factor = Math.max(1, (double) resourceCount / Math.max(1, sorted.size()));
+    double factor = Math.max(1, (double) resourceCount / Math.max(1, resources.size()));
     isExtrapolated |= !isComplete;
     sourcesByName.put(
         namespace,
         PlanDrainResponse.Source.newBuilder()
             .setNamespace(namespace)
             .setResourceCount(resourceCount)
-            .setBytes(Math.round(factor * sumSizes(sorted)))
+            .setBytes(Math.round(factor * sumSizes(resources)))
             .build());
+  }
+
+  private void addGroups(String prefix, List<Candidate> sorted) {
+    int destinationCount = countCompliant(prefix);
+    for (int start = 0, count; start < sorted.size(); start += count) {
+      count =
+          start < GROUP_COUNT ? 1 : Math.min(sorted.size() - start, sorted.size() / GROUP_COUNT);
+      groups.add(
+          new Group(
+              sorted.get(start).name(),
+              destinationCount,
+              count,
+              sumSizes(sorted.subList(start, start + count))));
+    }
+  }
+
+  private int countCompliant(String name) {
+    return DrainScheduler.listCompliant(permitted, name).size();
   }
 
   /** Call after {@link #addSource} for every source. */
@@ -108,11 +138,13 @@ public final class DrainEstimator {
     }
     PlanDrainResponse.Destination.Builder unplaced = PlanDrainResponse.Destination.newBuilder();
     Placement placement = createPlacement();
-    groups.sort(Comparator.comparingLong(Group::sizeBytes).reversed());
+    groups.sort(
+        Comparator.comparingInt(Group::destinationCount)
+            .thenComparing(Comparator.comparingLong(Group::sizeBytes).reversed()));
     for (Group group : groups) {
       PlanDrainResponse.Destination.Builder destination =
           placement
-              .chooseForCopies(group.sizeBytes(), group.resourceCount(), _ -> true)
+              .chooseForCopies(group.name(), group.sizeBytes(), group.resourceCount(), _ -> true)
               .map(destinations::get)
               .orElse(unplaced);
       destination
@@ -171,6 +203,15 @@ public final class DrainEstimator {
     if (permitted.stream().noneMatch(NamespaceStatus::getAvailable)) {
       return Optional.of("no destination is available and accepts placement");
     }
+    List<Group> forbidden = groups.stream().filter(group -> group.destinationCount() == 0).toList();
+    if (!forbidden.isEmpty()) {
+      return Optional.of(
+          "%s for %d resources, such as %s; see `mover placement list`"
+              .formatted(
+                  DrainScheduler.NO_LABELS_REASON,
+                  forbidden.stream().mapToLong(Group::resourceCount).sum(),
+                  forbidden.getFirst().name()));
+    }
     long claimedBytes = permitted.stream().mapToLong(claims::getClaimedBytes).sum();
     return Optional.of(
         "%d resources with %d bytes fit no destination"
@@ -208,7 +249,7 @@ public final class DrainEstimator {
     return text.toString();
   }
 
-  private static long sumSizes(List<Long> sizesBytes) {
-    return sizesBytes.stream().mapToLong(Long::longValue).sum();
+  private static long sumSizes(Collection<Candidate> resources) {
+    return resources.stream().mapToLong(Candidate::sizeBytes).sum();
   }
 }

@@ -1,5 +1,7 @@
 package dev.mover.protocol.plan;
 
+import dev.mover.protocol.BusyCopies;
+import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryCommand.BeginMove;
 import dev.mover.protocol.DirectoryCommand.FailDrainResource;
@@ -13,6 +15,7 @@ import dev.mover.protocol.SentPieces;
 import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.directory.Moves;
 import dev.mover.protocol.directory.Placement;
+import dev.mover.protocol.directory.PlacementRules;
 import dev.mover.protocol.directory.Redundancy;
 import dev.mover.protocol.namespace.Copies;
 import java.time.Duration;
@@ -39,8 +42,28 @@ import org.jspecify.annotations.Nullable;
  * exceed it. The cost of a decision does not depend on the number of small moves. Not thread-safe.
  */
 public final class DrainScheduler {
-  /** A resource whose current copy, with {@code epoch}, is in the drained namespace. */
-  public record Candidate(String resourceId, long epoch, long sizeBytes) {}
+  /**
+   * A resource whose current copy, with {@code epoch}, is in the drained namespace.
+   *
+   * @param name only chooses the destination; the directory checks the current name
+   */
+  public record Candidate(String resourceId, long epoch, long sizeBytes, String name) {
+    public static Candidate from(CopyRecord copy, long sizeBytes) {
+      return new Candidate(
+          copy.getId().getResourceId(),
+          copy.getId().getEpoch(),
+          sizeBytes,
+          copy.getAttributes().getName());
+    }
+
+    public static Candidate from(BusyCopies.BusyCopy copy) {
+      return new Candidate(
+          copy.getId().getResourceId(),
+          copy.getId().getEpoch(),
+          copy.getSizeBytes(),
+          copy.getName());
+    }
+  }
 
   /**
    * The placement among the {@code permitted} ones of {@code namespaces}.
@@ -67,6 +90,8 @@ public final class DrainScheduler {
   static final int MAX_PLACEMENT_ATTEMPTS = 40;
 
   static final String NO_SPACE_REASON = "no available destination has space for ";
+  static final String NO_LABELS_REASON =
+      "no open destination has the labels that a placement rule requires";
 
   private static final int MAX_RUN_LENGTH = 64;
   private static final long MAX_RUN_BYTES = 4 << 20;
@@ -210,8 +235,9 @@ public final class DrainScheduler {
         return assignRun(drain, current, next, destination.get(), moveIds);
       }
       queue.remove(next);
-      if (recordFailedPlacement(next, current.permitted())) {
-        return List.of(createFailure(drain, next, current.permitted()));
+      List<NamespaceStatus> compliant = listCompliant(current.permitted(), next.name());
+      if (recordFailedPlacement(next, compliant)) {
+        return List.of(createFailure(drain, next, current.permitted(), compliant));
       }
     }
     return List.of();
@@ -253,7 +279,9 @@ public final class DrainScheduler {
             queue.getQueuedBytes(),
             drainAge,
             (move, name) ->
-                usableBytesByName.getOrDefault(name, 0L) > move.getCandidate().sizeBytes())
+                usableBytesByName.getOrDefault(name, 0L) > move.getCandidate().sizeBytes()
+                    && listCompliant(current.permitted(), move.getCandidate().name()).stream()
+                        .anyMatch(status -> status.getRecord().getName().equals(name)))
         .map(DrainMove::getId);
   }
 
@@ -264,7 +292,8 @@ public final class DrainScheduler {
           new Candidate(
               move.getResourceId(),
               move.getSource().getEpoch(),
-              move.getProgress().getTotalBytes());
+              move.getProgress().getTotalBytes(),
+              move.getResourceName());
       addMove(new DrainMove(move.getId(), candidate, move.getDestination().getNamespace()));
       targets = null;
     }
@@ -398,7 +427,7 @@ public final class DrainScheduler {
     // An older namespace is the last resort: the others lack space, and not only time.
     return destination.isEmpty()
             && !current.olderNames().isEmpty()
-            && current.permitted().stream()
+            && listCompliant(current.permitted(), candidate.name()).stream()
                 .filter(status -> isCurrent.test(status.getRecord().getName()))
                 .allMatch(status -> status.getAvailable() && hasCapacity(status))
         ? chooseAmong(current, candidate, _ -> true)
@@ -410,6 +439,7 @@ public final class DrainScheduler {
     return current
         .placement()
         .chooseByBacklog(
+            candidate.name(),
             candidate.sizeBytes(),
             name ->
                 isEligible.test(name)
@@ -470,6 +500,7 @@ public final class DrainScheduler {
     placementAttemptsById.putIfAbsent(candidate.resourceId(), 0);
     // The bytes that a move in progress has written count as both used and assigned.
     if (!movesById.isEmpty()
+        || (!permitted.isEmpty() && permitted.stream().noneMatch(NamespaceStatus::getAvailable))
         || permitted.stream()
             .anyMatch(status -> otherDrainsDestinations.contains(status.getRecord().getName()))
         || placementAttemptsById.merge(candidate.resourceId(), 1, Integer::sum)
@@ -566,12 +597,24 @@ public final class DrainScheduler {
         .toList();
   }
 
+  /** Returns those of {@code namespaces} that the placement rules permit for {@code name}. */
+  static List<NamespaceStatus> listCompliant(List<NamespaceStatus> namespaces, String name) {
+    return namespaces.stream()
+        .filter(status -> PlacementRules.permitsName(status.getRecord(), name))
+        .toList();
+  }
+
   private static DirectoryCommand createFailure(
-      DrainRecord drain, Candidate candidate, List<NamespaceStatus> permitted) {
+      DrainRecord drain,
+      Candidate candidate,
+      List<NamespaceStatus> permitted,
+      List<NamespaceStatus> compliant) {
     String reason =
         permitted.isEmpty()
             ? "no destination accepts placement and has all its replicas"
-            : NO_SPACE_REASON + candidate.sizeBytes() + " bytes";
+            : compliant.isEmpty()
+                ? NO_LABELS_REASON
+                : NO_SPACE_REASON + candidate.sizeBytes() + " bytes";
     return DirectoryCommand.newBuilder()
         .setFailDrainResource(
             FailDrainResource.newBuilder()

@@ -2,13 +2,13 @@ package dev.mover.protocol.plan;
 
 import dev.mover.protocol.BusyCopies;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 
 /** Chooses the busy resources whose moves lower the highest request rate among namespaces. */
 public final class LoadRebalancePlanner {
@@ -30,10 +30,14 @@ public final class LoadRebalancePlanner {
    * Assigns the busiest of {@code copies} first, each to the least busy destination.
    *
    * @param destinationRates requests per second, by namespace
+   * @param isPermitted takes the names of a destination and of a resource
    * @param maxBytes limits the total size of the selection
    */
   public static Selection selectCopies(
-      List<BusyCopies.BusyCopy> copies, Map<String, Double> destinationRates, long maxBytes) {
+      List<BusyCopies.BusyCopy> copies,
+      Map<String, Double> destinationRates,
+      BiPredicate<String, String> isPermitted,
+      long maxBytes) {
     Selection selection = new Selection(new ArrayList<>(), new TreeSet<>());
     Map<String, Double> rates = new TreeMap<>(destinationRates);
     double sourceRate = sumRates(copies);
@@ -44,7 +48,10 @@ public final class LoadRebalancePlanner {
                 Comparator.comparingDouble(BusyCopies.BusyCopy::getRequestsPerSecond).reversed())
             .toList()) {
       Map.Entry<String, Double> destination =
-          Collections.min(rates.entrySet(), Map.Entry.comparingByValue());
+          rates.entrySet().stream()
+              .filter(entry -> isPermitted.test(entry.getKey(), copy.getName()))
+              .min(Map.Entry.comparingByValue())
+              .orElse(Map.entry("", Double.POSITIVE_INFINITY));
       double destinationRate = destination.getValue() + copy.getRequestsPerSecond();
       if (destinationRate <= (1 - MIN_GAIN_FRACTION) * sourceRate
           && copy.getSizeBytes() <= remainingBytes) {

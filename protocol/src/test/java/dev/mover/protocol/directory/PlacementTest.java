@@ -24,11 +24,12 @@ class PlacementTest {
         .addAllMembers(Collections.nCopies(3, NodeAddress.getDefaultInstance()));
     StorageReport.Builder learner =
         shrunken.addReportsBuilder().mergeFrom(shrunken.getReports(0)).setLearner(true);
-    assertThat(new Placement(List.of(shrunken.build())).chooseNamespace(0, _ -> true)).isEmpty();
+    assertThat(new Placement(List.of(shrunken.build())).chooseNamespace("acme/web", 0, _ -> true))
+        .isEmpty();
 
     learner.setReady(true);
 
-    assertThat(new Placement(List.of(shrunken.build())).chooseNamespace(0, _ -> true))
+    assertThat(new Placement(List.of(shrunken.build())).chooseNamespace("acme/web", 0, _ -> true))
         .contains("ns-1");
   }
 
@@ -53,7 +54,7 @@ class PlacementTest {
     larger.getRecordBuilder().setResourceCount(1);
     assertThat(
             new Placement(List.of(larger.build(), createStatus("ns-2", GIB).build()))
-                .chooseNamespace(0, _ -> true))
+                .chooseNamespace("acme/web", 0, _ -> true))
         .contains("ns-2");
   }
 
@@ -69,8 +70,10 @@ class PlacementTest {
                 createStatus("full", GIB).setCapacityBytes(100 * GIB).build(),
                 createStatus("source", GIB).build(),
                 createStatus("small", 150).build()));
-    assertThat(placement.chooseNamespace(100, name -> !name.equals("source"))).contains("small");
-    assertThat(placement.chooseNamespace(100, name -> !name.equals("source"))).isEmpty();
+    assertThat(placement.chooseNamespace("acme/web", 100, name -> !name.equals("source")))
+        .contains("small");
+    assertThat(placement.chooseNamespace("acme/web", 100, name -> !name.equals("source")))
+        .isEmpty();
   }
 
   @Test
@@ -87,7 +90,7 @@ class PlacementTest {
       NamespaceStatus.Builder first, NamespaceStatus.Builder second) {
     Placement placement = new Placement(List.of(first.build(), second.build()));
     return IntStream.range(0, 1_000)
-        .mapToObj(_ -> placement.chooseNamespace(0, _ -> true).orElseThrow())
+        .mapToObj(_ -> placement.chooseNamespace("acme/web", 0, _ -> true).orElseThrow())
         .filter(first.getRecord().getName()::equals)
         .count();
   }

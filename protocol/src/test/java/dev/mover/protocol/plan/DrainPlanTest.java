@@ -103,7 +103,8 @@ final class DrainPlanTest {
     addDestination("new-2", 60_000);
     DrainEstimator estimator =
         new DrainEstimator(PlanDrainRequest.newBuilder().setNamespace("a").build(), createWork());
-    estimator.addSource("a", Collections.nCopies(100_001, 1L), /* isComplete= */ true);
+    estimator.addSource(
+        "a", Collections.nCopies(100_001, createResource(1)), /* isComplete= */ true);
 
     PlanDrainResponse plan = estimator.createPlan();
 
@@ -134,8 +135,15 @@ final class DrainPlanTest {
   private PlanDrainResponse createPlan(PlanDrainRequest.Builder request, long sourceBytes) {
     DrainEstimator estimator = new DrainEstimator(request.build(), createWork());
     DrainEstimator.listSources(request.build())
-        .forEach(name -> estimator.addSource(name, List.of(sourceBytes), /* isComplete= */ true));
+        .forEach(
+            name ->
+                estimator.addSource(
+                    name, List.of(createResource(sourceBytes)), /* isComplete= */ true));
     return estimator.createPlan();
+  }
+
+  private static DrainScheduler.Candidate createResource(long sizeBytes) {
+    return new DrainScheduler.Candidate("id", 1, sizeBytes, "acme/web");
   }
 
   private List<DrainAdmission.Decision> listDecisions() {

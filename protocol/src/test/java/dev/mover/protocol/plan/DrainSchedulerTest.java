@@ -140,7 +140,7 @@ final class DrainSchedulerTest {
   void busyResourcesGoFirstByLoadPerByte() {
     setCandidates(
         LongStream.concat(LongStream.range(1, 50), LongStream.range(MIB, MIB + 500)).toArray());
-    scheduler.addCandidates(List.of(new Candidate("medium", 1, 2 * MIB)));
+    scheduler.addCandidates(List.of(new Candidate("medium", 1, 2 * MIB, "acme/web")));
     scheduler.setRequestRates(
         Map.of("medium", 11.0, Long.toString(MIB), 10.0, "30", 1.0, "40", 5.0, "not queued", 99.0));
 
@@ -244,7 +244,7 @@ final class DrainSchedulerTest {
         LongStream.of(busySizes).boxed().collect(Collectors.toMap(String::valueOf, _ -> 1.0)));
     assertThat(beginMoves(DESTINATION)).hasSize(DrainWindow.MIN_SIZE);
 
-    scheduler.addCandidates(List.of(new Candidate("bulk", 1, GIB)));
+    scheduler.addCandidates(List.of(new Candidate("bulk", 1, GIB, "acme/web")));
 
     assertThat(beginMoves(DESTINATION))
         .extracting(BeginMove::getResourceId)
@@ -315,7 +315,7 @@ final class DrainSchedulerTest {
   void slowMoveStaysIfItsRepetitionWouldGainLittle() {
     NamespaceStatus[] namespaces = createDestinations(2);
     transferAtUnequalRates(namespaces, /* slowBytesPerSecond= */ 19 * MIB);
-    scheduler.addCandidates(List.of(new Candidate("queued", 1, 10 * GIB)));
+    scheduler.addCandidates(List.of(new Candidate("queued", 1, 10 * GIB, "acme/web")));
 
     assertThat(planRelocation(namespaces)).isEmpty();
   }
@@ -498,7 +498,10 @@ final class DrainSchedulerTest {
     PlanDrainRequest request =
         PlanDrainRequest.newBuilder().setNamespace("ns-1").setMaxBytesPerSecond(100).build();
     DrainEstimator estimator = createEstimator(request, createStatus("ns-2", 1_000, 0));
-    estimator.addSource("ns-1", List.of(500L, 600L), /* isComplete= */ true);
+    estimator.addSource(
+        "ns-1",
+        List.of(new Candidate("a", 1, 500, "a"), new Candidate("b", 1, 600, "b")),
+        /* isComplete= */ true);
     PlanDrainResponse plan = estimator.createPlan();
     assertThat(plan.getFits()).isFalse();
     assertThat(plan.getDetail()).contains("500 bytes");
@@ -516,6 +519,29 @@ final class DrainSchedulerTest {
     assertThat(beginMoves(source, older, upgraded))
         .extracting(BeginMove::getDestination)
         .containsExactly("ns-3", "ns-3", "ns-3", "ns-2");
+  }
+
+  @Test
+  void restrictedResourceWaitsForItsOnlyDestinationAndFailsWithoutOne() {
+    NamespaceStatus.Builder unlabelled = DESTINATION.toBuilder();
+    unlabelled.getRecordBuilder().addExcludedPrefixes("acme/");
+    NamespaceStatus labelled = createStatus("ns-3", 1_000, 0);
+    for (int listing = 0; listing < 2 * DrainScheduler.MAX_PLACEMENT_ATTEMPTS; listing++) {
+      setCandidates(1);
+      assertThat(planCommands(unlabelled.build(), labelled.toBuilder().setAvailable(false).build()))
+          .isEmpty();
+    }
+    setCandidates(1, 2, 3);
+    List<BeginMove> moves = beginMoves(unlabelled.build(), labelled);
+    assertThat(moves).extracting(BeginMove::getDestination).containsExactly("ns-3", "ns-3", "ns-3");
+
+    moves.forEach(move -> scheduler.finishMove(move.getMoveId()));
+    List<DirectoryCommand> commands = List.of();
+    for (int listing = 0; listing < DrainScheduler.MAX_PLACEMENT_ATTEMPTS; listing++) {
+      setCandidates(1);
+      commands = planCommands(unlabelled.build());
+    }
+    assertThat(commands.getFirst().getFailDrainResource().getReason()).contains("placement rule");
   }
 
   @Test
@@ -628,7 +654,7 @@ final class DrainSchedulerTest {
   private void setCandidates(long... sizesBytes) {
     scheduler.replaceCandidates(
         LongStream.of(sizesBytes)
-            .mapToObj(size -> new Candidate(Long.toString(size), 1, size))
+            .mapToObj(size -> new Candidate(Long.toString(size), 1, size, "acme/web"))
             .toList());
   }
 

@@ -52,16 +52,19 @@ class RebalancePlannerTest {
     Map<String, Double> destinationRates = Map.of("idle", 0.0, "busy", 90.0);
 
     LoadRebalancePlanner.Selection selection =
-        LoadRebalancePlanner.selectCopies(createBusyCopies(50, 30, 20), destinationRates, 100);
+        LoadRebalancePlanner.selectCopies(
+            createBusyCopies(50, 30, 20), destinationRates, (_, _) -> true, 100);
 
     assertThat(selection.copies()).isEqualTo(createBusyCopies(50));
     assertThat(selection.destinations()).containsExactly("idle");
     assertThat(
-            LoadRebalancePlanner.selectCopies(createBusyCopies(500), destinationRates, 1000)
+            LoadRebalancePlanner.selectCopies(
+                    createBusyCopies(500), destinationRates, (_, _) -> true, 1000)
                 .copies())
         .isEmpty();
     assertThat(
-            LoadRebalancePlanner.selectCopies(createBusyCopies(50, 30, 20), destinationRates, 40)
+            LoadRebalancePlanner.selectCopies(
+                    createBusyCopies(50, 30, 20), destinationRates, (_, _) -> true, 40)
                 .copies())
         .isEqualTo(createBusyCopies(30));
   }

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  *     directory serves
  * @param tlsDirectory the certificates for all listeners and connections; null for plaintext
  * @param addressOverrides advertised address to the address to dial instead, for NAT and proxies
+ * @param labels the members of a group need different values of {@code zone}
  */
 public record NodeConfig(
     String id,
@@ -45,6 +46,7 @@ public record NodeConfig(
     Path clusterSecretFile,
     @Nullable TlsDirectory tlsDirectory,
     Map<String, String> addressOverrides,
+    Map<String, String> labels,
     Settings settings) {
 
   /** An initial member of a replication group and its advertised address. */
@@ -70,6 +72,8 @@ public record NodeConfig(
     clusterNamespaces = List.copyOf(clusterNamespaces);
     clusterNamespaces.forEach(name -> validateIdentifier("clusterNamespaces", name));
     addressOverrides = Map.copyOf(addressOverrides);
+    validateLabels("labels", labels);
+    labels = Map.copyOf(labels);
     Stream.of(listenAddress, advertisedAddress, httpAddress, nbdAddress)
         .filter(Objects::nonNull)
         .forEach(Addresses::parse);
@@ -88,6 +92,14 @@ public record NodeConfig(
         "%s must be 1 to 63 letters, digits, '.', '_' or '-' and start with a letter or digit, but is '%s'",
         field,
         value);
+  }
+
+  public static void validateLabels(String field, Map<String, String> labels) {
+    labels.forEach(
+        (key, value) -> {
+          validateIdentifier(field + ": a key", key);
+          validateIdentifier(field + ": '" + key + "'", Objects.requireNonNullElse(value, ""));
+        });
   }
 
   /** Reads a JSON configuration. Relative paths are resolved against the directory of the file. */
@@ -133,6 +145,7 @@ public record NodeConfig(
         .setClusterSecretFile(clusterSecretFile)
         .setTlsDirectory(tlsDirectory)
         .setAddressOverrides(addressOverrides)
+        .setLabels(labels)
         .setSettings(settings);
   }
 
@@ -152,6 +165,7 @@ public record NodeConfig(
     private Path clusterSecretFile = Path.of("cluster.secret");
     private @Nullable TlsDirectory tlsDirectory;
     private Map<String, String> addressOverrides = Map.of();
+    private Map<String, String> labels = Map.of();
     private Settings settings = Settings.DEFAULTS;
 
     private Builder(String id, NodeRole role, Path dataDirectory) {
@@ -215,6 +229,11 @@ public record NodeConfig(
       return this;
     }
 
+    public Builder setLabels(Map<String, String> labels) {
+      this.labels = labels;
+      return this;
+    }
+
     public Builder setSettings(Settings settings) {
       this.settings = settings;
       return this;
@@ -236,6 +255,7 @@ public record NodeConfig(
           clusterSecretFile,
           tlsDirectory,
           addressOverrides,
+          labels,
           settings);
     }
   }

@@ -28,6 +28,7 @@ record NodeConfigFile(
     @Nullable String clusterSecretFile,
     @Nullable String tlsDirectory,
     @Nullable Map<String, String> addressOverrides,
+    @Nullable Map<String, String> labels,
     @Nullable Map<String, String> settings) {
 
   static NodeConfig read(Path file) throws IOException {
@@ -64,6 +65,7 @@ record NodeConfigFile(
                     .relativize(config.tlsDirectory().path().toAbsolutePath())
                     .toString(),
             new TreeMap<>(config.addressOverrides()),
+            new TreeMap<>(config.labels()),
             config.settings().getOverrides()));
   }
 
@@ -87,6 +89,7 @@ record NodeConfigFile(
                 ? null
                 : new TlsDirectory(baseDirectory.resolve(tlsDirectory).normalize()))
         .setAddressOverrides(addressOverrides == null ? Map.of() : addressOverrides)
+        .setLabels(labels == null ? Map.of() : labels)
         .setSettings(settings == null ? Settings.DEFAULTS : Settings.parse(settings))
         .build();
   }

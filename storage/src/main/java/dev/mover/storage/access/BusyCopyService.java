@@ -42,7 +42,10 @@ public final class BusyCopyService {
         samples.add(
             new Sample(
                 replica,
-                BusyCopies.BusyCopy.newBuilder().setId(record.getId()).setRequestsPerSecond(rate)));
+                BusyCopies.BusyCopy.newBuilder()
+                    .setId(record.getId())
+                    .setName(record.getAttributes().getName())
+                    .setRequestsPerSecond(rate)));
       }
     }
     samples.sort(Comparator.comparingDouble(sample -> -sample.copy().getRequestsPerSecond()));

@@ -6,6 +6,7 @@ import dev.mover.protocol.StorageReport;
 import dev.mover.protocol.leader.LeaderTracker;
 import dev.mover.replication.LogStatus;
 import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.runtime.config.NodeConfig;
 import dev.mover.storage.lifecycle.IncarnationCheck;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.DiskSpace;
@@ -20,7 +21,7 @@ import java.time.Duration;
 public final class StatusReporter {
   private static final long MIN_SAMPLE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private final String namespace;
+  private final NodeConfig config;
   private final NamespaceGroup group;
   private final IncarnationCheck incarnationCheck;
   private final NamespaceState state;
@@ -36,7 +37,7 @@ public final class StatusReporter {
   private double writesPerSecond;
 
   public StatusReporter(
-      String namespace,
+      NodeConfig config,
       NamespaceGroup group,
       IncarnationCheck incarnationCheck,
       NamespaceState state,
@@ -45,7 +46,7 @@ public final class StatusReporter {
       DiskSpace diskSpace,
       DiskWatchdog diskWatchdog) {
     this.diskWatchdog = diskWatchdog;
-    this.namespace = namespace;
+    this.config = config;
     this.group = group;
     this.incarnationCheck = incarnationCheck;
     this.state = state;
@@ -68,7 +69,8 @@ public final class StatusReporter {
   public StorageReport createReport() {
     LogStatus status = group.getStatus();
     return StorageReport.newBuilder()
-        .setNamespace(namespace)
+        .setNamespace(config.namespace())
+        .putAllLabels(config.labels())
         .setNodeId(group.getNodeId())
         .setIncarnationId(status.incarnationId())
         .setEstablished(state.isEstablished())

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -103,6 +104,7 @@ public final class Coordinators {
             }
           }
         });
-    return new Survey(downCount.get() < coordinators.size(), moves, drain.get());
+    return new Survey(
+        downCount.get() < coordinators.size(), moves, Objects.requireNonNull(drain.get()));
   }
 }

@@ -133,7 +133,7 @@ final class LostResourceSettler {
               .setMoveId(RandomIds.generateId())
               .setResourceId(resource.getId())
               .setOldEpoch(oldCopy.getRoute().getEpoch())
-              .setDestination(chooseDestination(getMove(oldCopy.getMoveId())));
+              .setDestination(chooseDestination(resource.getName(), getMove(oldCopy.getMoveId())));
       DirectoryCalls.executeOrThrow(
           directory, request.createCommand().setRecoverResource(recovery));
       MoveRecord move = awaitMove(recovery.getMoveId());
@@ -266,13 +266,15 @@ final class LostResourceSettler {
     }
   }
 
-  private synchronized String chooseDestination(MoveRecord previousMove) throws HttpError {
+  private synchronized String chooseDestination(String name, MoveRecord previousMove)
+      throws HttpError {
     return placement
-        .chooseNamespace(previousMove.getProgress().getTotalBytes(), survivingNamespaces::contains)
+        .chooseNamespace(
+            name, previousMove.getProgress().getTotalBytes(), survivingNamespaces::contains)
         .orElseThrow(
             () ->
                 HttpError.refused(
-                    "no open namespace has space for the recovered copy; open or add one"));
+                    "no open namespace has space for the recovered copy, and the labels that placement rules require; open, label or add one"));
   }
 
   private boolean isRoutedHere(ResourceRecord resource) {

@@ -32,6 +32,7 @@ public final class NamespaceRoutes {
       long freeBytes,
       long capacityBytes,
       double writesPerSecond,
+      Map<String, String> labels,
       List<NodeView> members) {
     static NamespaceView from(NamespaceStatus status) {
       NamespaceRecord namespace = status.getRecord();
@@ -54,6 +55,7 @@ public final class NamespaceRoutes {
           status.getFreeBytes(),
           status.getCapacityBytes(),
           status.getWritesPerSecond(),
+          PlacementRoutes.parseLabels(namespace.getLabelsList()),
           NodeView.listMembers(status));
     }
   }

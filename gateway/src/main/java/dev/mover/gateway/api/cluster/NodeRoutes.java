@@ -17,12 +17,15 @@ import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.ClusterView;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.GroupStatus;
+import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.ReconcileRequest;
 import dev.mover.protocol.ReconcileResponse;
 import dev.mover.protocol.RemoveMemberRequest;
 import dev.mover.protocol.ReplaceMemberRequest;
+import dev.mover.protocol.StorageReport;
+import dev.mover.protocol.directory.Zones;
 import dev.mover.protocol.plan.Divergences;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.client.GroupClient;
@@ -206,6 +209,8 @@ public final class NodeRoutes {
         .noneMatch(namespace -> namespace.getRecord().getName().equals(name))) {
       throw HttpError.notFound("namespace '" + name + "' does not exist");
     }
+    checkZone(
+        namespace -> namespace.getName().equals(name), "", parseNewNode(request.parameters()));
     return addNode(request, topology.getClient(name));
   }
 
@@ -238,6 +243,12 @@ public final class NodeRoutes {
     String nodeId = request.pathVariable();
     NodeAddress newNode = parseNewNode(request.parameters());
     GroupClient group = findGroup(nodeId, newNode);
+    checkZone(
+        namespace ->
+            namespace.getMembersList().stream()
+                .anyMatch(member -> member.getNodeId().equals(nodeId)),
+        nodeId,
+        newNode);
     recordKeptReplicas(request, group);
     ReplaceMemberRequest change =
         ReplaceMemberRequest.newBuilder().setOldNodeId(nodeId).setNewNode(newNode).build();
@@ -258,6 +269,25 @@ public final class NodeRoutes {
                             && !member.getDiskId().equals(status.getDiskId())));
     awaitRegistration(newNode.getNodeId(), true);
     return Map.of("id", nodeId);
+  }
+
+  /** The zone of a member that is down is unknown. {@code oldNodeId} is empty for an addition. */
+  private void checkZone(Predicate<NamespaceRecord> isGroup, String oldNodeId, NodeAddress newNode)
+      throws IOException {
+    for (NamespaceStatus status : topology.getNamespaces()) {
+      if (isGroup.test(status.getRecord())
+          && status.getReportsList().stream()
+              .anyMatch(report -> report.containsLabels(Zones.LABEL_KEY))) {
+        StorageReport report =
+            new GroupClient(client, () -> List.of(newNode.getAddress()))
+                .call(StorageMethods.GET_STATUS, Empty.getDefaultInstance(), CALL_TIMEOUT);
+        Optional<String> conflict = Zones.findConflict(status.getReportsList(), oldNodeId, report);
+        if (conflict.isPresent()) {
+          throw HttpError.refused(
+              "the members of a namespace need different zones, but " + conflict.get());
+        }
+      }
+    }
   }
 
   /** Polls the new node, since an old member may never learn of the change. */

@@ -42,6 +42,8 @@ public record DrainStarter(
   private static final int LOOKUP_CONCURRENCY = 64;
 
   /**
+   * What a request asks to drain.
+   *
    * @param idsBySource empty unless the drains are partial
    * @param skipped the named resources that are in none of the sources
    */

@@ -1,7 +1,7 @@
 package dev.mover.gateway.api.drain;
 
 import com.google.common.collect.ImmutableListMultimap;
-import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Empty;
@@ -14,7 +14,6 @@ import dev.mover.gateway.api.request.Parameters;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.BusyCopies;
 import dev.mover.protocol.CopyRecord;
-import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.ListCopiesRequest;
 import dev.mover.protocol.ListCopiesResponse;
@@ -23,9 +22,11 @@ import dev.mover.protocol.PlanDrainRequest;
 import dev.mover.protocol.PlanDrainResponse;
 import dev.mover.protocol.directory.Drains;
 import dev.mover.protocol.directory.Namespaces;
+import dev.mover.protocol.directory.PlacementRules;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.plan.ClusterWork;
 import dev.mover.protocol.plan.DrainEstimator;
+import dev.mover.protocol.plan.DrainScheduler.Candidate;
 import dev.mover.protocol.plan.LoadRebalancePlanner;
 import dev.mover.protocol.plan.RebalancePlanner;
 import dev.mover.protocol.plan.SpaceClaims;
@@ -39,7 +40,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -60,6 +60,8 @@ public final class RebalanceRoutes {
   }
 
   /**
+   * The JSON form of a rebalance.
+   *
    * @param resources the first of the selected ones
    * @param drain null for a dry run, and if no resource is selected
    */
@@ -71,15 +73,15 @@ public final class RebalanceRoutes {
 
   record SelectedView(String name, long sizeBytes) {}
 
-  /** The sizes of movable resources by id, and the bytes that earlier moves will free. */
-  private record Inventory(Map<String, Long> sizesBytes, long outboundBytes) {}
+  /** The movable resources by id, and the bytes that earlier moves will free. */
+  private record Inventory(Map<String, Candidate> resources, long outboundBytes) {}
 
-  /** {@code sizesBytes} has the selected resources by id, in the order of their priority. */
+  /** {@code resources} are in the order of their priority. */
   private record Choice(
       String source,
       Collection<String> destinations,
       long targetBytes,
-      Map<String, Long> sizesBytes) {}
+      List<Candidate> resources) {}
 
   private final DirectoryClient directory;
   private final NamespaceLocator namespaces;
@@ -124,14 +126,18 @@ public final class RebalanceRoutes {
             .setNamespace(name)
             .clearDestinations()
             .addAllDestinations(choice.destinations())
-            .addAllResourceIds(choice.sizesBytes().keySet())
+            .addAllResourceIds(Lists.transform(choice.resources(), Candidate::resourceId))
             .build();
     DrainEstimator estimator = new DrainEstimator(options, work);
-    estimator.addSource(name, choice.sizesBytes().values(), /* isComplete= */ true);
+    estimator.addSource(name, choice.resources(), /* isComplete= */ true);
     PlanDrainResponse plan = estimator.createPlan();
-    List<SelectedView> resources = describeResources(choice.sizesBytes());
+    List<SelectedView> resources =
+        choice.resources().stream()
+            .limit(LISTED_RESOURCE_COUNT)
+            .map(resource -> new SelectedView(resource.name(), resource.sizeBytes()))
+            .toList();
     DrainView drain = null;
-    if (!dryRun && !choice.sizesBytes().isEmpty()) {
+    if (!dryRun && !choice.resources().isEmpty()) {
       if (!plan.getFits()) {
         throw HttpError.refused("cannot rebalance " + name + ": " + plan.getDetail());
       }
@@ -169,11 +175,22 @@ public final class RebalanceRoutes {
             1,
             Long.MAX_VALUE,
             RebalancePlanner.computeExcessBytes(sweptSource, destinations));
+    Map<String, Candidate> movable =
+        Maps.filterValues(
+            inventory.resources(),
+            resource ->
+                destinations.stream()
+                    .anyMatch(
+                        status -> PlacementRules.permitsName(status.getRecord(), resource.name())));
+    Set<String> selectedIds =
+        RebalancePlanner.selectResources(
+                Maps.transformValues(movable, Candidate::sizeBytes), targetBytes)
+            .keySet();
     return new Choice(
         name,
         listNames(destinations),
         targetBytes,
-        RebalancePlanner.selectResources(inventory.sizesBytes(), targetBytes));
+        selectedIds.stream().map(movable::get).toList());
   }
 
   private Choice chooseByLoad(Parameters parameters, PlanDrainRequest requested, ClusterWork work)
@@ -207,16 +224,16 @@ public final class RebalanceRoutes {
         LoadRebalancePlanner.selectCopies(
             copiesByName.getOrDefault(name, List.of()),
             destinationRates,
+            (other, resourceName) ->
+                PlacementRules.permitsName(
+                    work.findNamespace(other).orElseThrow().getRecord(), resourceName),
             parameters.getLongOrDefault("sizeBytes", 1, Long.MAX_VALUE, Long.MAX_VALUE));
-    Map<String, Long> sizesBytes = new LinkedHashMap<>();
-    selection
-        .copies()
-        .forEach(copy -> sizesBytes.put(copy.getId().getResourceId(), copy.getSizeBytes()));
+    List<Candidate> resources = selection.copies().stream().map(Candidate::from).toList();
     return new Choice(
         name,
         selection.destinations(),
-        sizesBytes.values().stream().mapToLong(Long::longValue).sum(),
-        sizesBytes);
+        resources.stream().mapToLong(Candidate::sizeBytes).sum(),
+        resources);
   }
 
   /**
@@ -286,21 +303,9 @@ public final class RebalanceRoutes {
     return copiesByName;
   }
 
-  private List<SelectedView> describeResources(Map<String, Long> sizesBytes) throws IOException {
-    DirectoryQuery.Builder query = DirectoryQuery.newBuilder();
-    query
-        .getResourceIdsBuilder()
-        .addAllIds(Iterables.limit(sizesBytes.keySet(), LISTED_RESOURCE_COUNT));
-    return directory.query(query.build()).getResourcesList().stream()
-        .map(
-            resource ->
-                new SelectedView(resource.getName(), sizesBytes.getOrDefault(resource.getId(), 0L)))
-        .toList();
-  }
-
   private Inventory readInventory(String namespace) throws IOException {
     long outboundBytes = 0;
-    Map<String, Long> sizesBytes = new HashMap<>();
+    Map<String, Candidate> resources = new HashMap<>();
     ListCopiesRequest.Builder request =
         ListCopiesRequest.newBuilder().setLimit(PAGE_SIZE).setIncludeSizes(true);
     ListCopiesResponse page;
@@ -313,12 +318,13 @@ public final class RebalanceRoutes {
         CopyRecord copy = page.getRecords(index);
         request.setAfter(copy.getId());
         if (Copies.isCurrent(copy) && copy.getPinEpoch() == 0) {
-          sizesBytes.put(copy.getId().getResourceId(), page.getSizeBytes(index));
+          resources.put(
+              copy.getId().getResourceId(), Candidate.from(copy, page.getSizeBytes(index)));
         } else if (copy.hasSuccessor() || copy.getPinEpoch() != 0) {
           outboundBytes += page.getSizeBytes(index);
         }
       }
     } while (page.getHasMore());
-    return new Inventory(sizesBytes, outboundBytes);
+    return new Inventory(resources, outboundBytes);
   }
 }

@@ -1,22 +1,35 @@
 package dev.mover.gateway.api.sweep;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.mover.gateway.api.cluster.PlacementAudit;
 import dev.mover.protocol.ClusterView;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.directory.Redundancy;
+import dev.mover.protocol.directory.Zones;
 import dev.mover.runtime.config.NodeRole;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The JSON form of an audit: a dry run of the sweep, and the groups that lack members. */
-record AuditView(@JsonUnwrapped SweepView sweep, List<GroupView> underReplicated) {
+/**
+ * The JSON form of an audit: a dry run of the sweep, the groups that lack members, and what breaks
+ * a placement or zone rule.
+ */
+record AuditView(
+    @JsonUnwrapped SweepView sweep,
+    List<GroupView> underReplicated,
+    List<PlacementAudit.Violation> placementViolations,
+    List<ZoneView> zoneViolations) {
+  record ZoneView(String namespace, String detail) {}
+
   /** {@code namespace} is null for the directory. */
   record GroupView(
       String role, @Nullable String namespace, int replicaCount, int configuredReplicaCount) {}
 
-  static AuditView from(SweepView sweep, ClusterView cluster) {
+  static AuditView from(
+      SweepView sweep, ClusterView cluster, List<PlacementAudit.Violation> violations) {
+    List<ZoneView> zones = new ArrayList<>();
     List<GroupView> groups = new ArrayList<>();
     describeShortage(NodeRole.DIRECTORY, null, Redundancy.ofDirectory(cluster))
         .ifPresent(groups::add);
@@ -24,8 +37,10 @@ record AuditView(@JsonUnwrapped SweepView sweep, List<GroupView> underReplicated
       describeShortage(
               NodeRole.STORAGE, status.getRecord().getName(), Redundancy.ofNamespace(status))
           .ifPresent(groups::add);
+      Zones.listConflicts(status.getReportsList())
+          .forEach(detail -> zones.add(new ZoneView(status.getRecord().getName(), detail)));
     }
-    return new AuditView(sweep, groups);
+    return new AuditView(sweep, groups, violations, zones);
   }
 
   private static Optional<GroupView> describeShortage(

@@ -4,10 +4,12 @@ import dev.mover.directory.DirectoryClient;
 import dev.mover.gateway.api.client.AuditRecorder;
 import dev.mover.gateway.api.client.AuditRecorder.Durability;
 import dev.mover.gateway.api.client.Coordinators;
+import dev.mover.gateway.api.cluster.PlacementAudit;
 import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.api.request.ApiRoute;
 import dev.mover.gateway.api.request.Page;
 import dev.mover.protocol.AuditEvent;
+import dev.mover.protocol.ClusterView;
 import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.RunSweepRequest;
@@ -22,6 +24,7 @@ import java.util.List;
 /** Sweeps, their history, the audit of leftover data and the event log. */
 public final class SweepRoutes {
   private static final Duration SWEEP_TIMEOUT = Duration.ofHours(12);
+  private static final int MAX_VIOLATION_COUNT = 10_000;
 
   record EventView(
       long sequence,
@@ -55,10 +58,17 @@ public final class SweepRoutes {
     return List.of(
         ApiRoute.forPost("/sweeps", this::requestSweep, "dryRun"),
         ApiRoute.forGet("/sweeps", this::listSweeps, "limit", "cursor"),
-        ApiRoute.forGet(
-            "/audit",
-            _ -> AuditView.from(runSweep(/* dryRun= */ true), directory.getClusterView())),
+        ApiRoute.forGet("/audit", _ -> runAudit()),
         ApiRoute.forGet("/events", this::listEvents, "limit", "cursor"));
+  }
+
+  private AuditView runAudit() throws IOException {
+    SweepView sweep = runSweep(/* dryRun= */ true);
+    ClusterView cluster = directory.getClusterView();
+    return AuditView.from(
+        sweep,
+        cluster,
+        new PlacementAudit(directory, cluster, MAX_VIOLATION_COUNT).listViolations());
   }
 
   private SweepView requestSweep(ApiRequest request) throws IOException {

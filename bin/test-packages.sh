@@ -3,6 +3,7 @@
 TEST_PROGRAMS=(
   mvn:maven
   git:git
+  git-lfs:git-lfs
   qemu-io:qemu-utils
   nbdcopy:libnbd-bin
   fio:fio

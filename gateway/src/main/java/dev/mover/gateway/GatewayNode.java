@@ -1,5 +1,9 @@
 package dev.mover.gateway;
 
+import dev.mover.gateway.api.client.UpgradeCheck;
+import dev.mover.gateway.smarthttp.LfsTransfers;
+import dev.mover.gateway.smarthttp.LfsService;
+import dev.mover.gateway.auth.LfsTokens;
 import com.google.common.io.Closer;
 import dev.mover.directory.DirectoryCache;
 import dev.mover.directory.DirectoryClient;
@@ -164,10 +168,20 @@ public final class GatewayNode implements Closeable {
             clock);
     TlsWarmup warmup =
         components.register(new TlsWarmup(settings.get(Settings.GATEWAY_WARMUP_TIMEOUT)));
+    GitService git = createGitService(authenticator, authorizer, authors, router, spools);
+    LfsTransfers lfsTransfers =
+        new LfsTransfers(
+            router,
+            spools,
+            authors,
+            () -> UpgradeCheck.checkAllNodesUpgraded(topology, "Git LFS"),
+            settings.get(Settings.GATEWAY_MAX_PUSH_SIZE));
+    LfsTokens lfsTokens = new LfsTokens(tokens, clock);
     List<HttpService> services =
         List.of(
+            metrics.instrumentService("git", git),
             metrics.instrumentService(
-                "git", createGitService(authenticator, authorizer, authors, router, spools)),
+                "lfs", new LfsService(authenticator, authorizer, lfsTokens, lfsTransfers, git)),
             new ConsoleService(),
             new HealthService(() -> !stopping && cache.isLoaded() && warmup.hasEnded()),
             metrics.instrumentService(

@@ -1,5 +1,6 @@
 package dev.mover.cli.api;
 
+import dev.mover.git.wire.LfsProtocol;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -325,12 +326,13 @@ public final class ApiClient {
     if (connection.getResponseCode() == HttpURLConnection.HTTP_OK) {
       return new BufferedInputStream(connection.getInputStream());
     }
+    String body = new String(readBody(connection), StandardCharsets.UTF_8).strip();
     throw new ApiException(
         connection.getResponseCode(),
         "the gateway answered HTTP "
             + connection.getResponseCode()
             + ": "
-            + new String(readBody(connection), StandardCharsets.UTF_8).strip());
+            + (LfsProtocol.MEDIA_TYPE.equals(connection.getContentType()) ? MAPPER.readTree(body).path("message").asText() : body));
   }
 
   /** Reads the whole response body, whatever the status. */

@@ -113,6 +113,7 @@ record BundleChain(Path directory, TemporaryFiles temporaryFiles) implements Exp
         ExportMarker.getUpdateTimeFile(target.directory()),
         ExportMarker.readTimeMillis(getFile(bundleCount, "time")),
         target.temporaryFiles());
+    new LfsExport(target.directory(), target.temporaryFiles()).copyFrom(directory);
     ExportedMetadata.copyFiles(directory, target.directory(), target.temporaryFiles());
     target.writeRefs(RefSnapshot.ABSENT, snapshot);
     return snapshot;

@@ -1,5 +1,6 @@
 package dev.mover.cli.exporter;
 
+import dev.mover.cli.lfs.LfsClient;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import com.google.common.io.CountingInputStream;
@@ -36,6 +37,7 @@ final class FetchClient {
   private final ApiClient client;
   private final RepositoryIdentity repository;
   private @Nullable CountingInputStream lastPack;
+  private long lfsBytes;
   private @Nullable String listedMetadataHash;
 
   FetchClient(ApiClient client, RepositoryIdentity repository) {
@@ -140,7 +142,7 @@ final class FetchClient {
   }
 
   /**
-   * Returns the hash of the policy and the reflog at {@link #listRefs}; null before version 0.4.0.
+   * Returns the hash of the policy, the reflog and the LFS index at {@link #listRefs}; null before version 0.4.0.
    */
   @Nullable String getListedMetadataHash() {
     return listedMetadataHash;
@@ -163,8 +165,13 @@ final class FetchClient {
     return new ReflogClient(client, repository.name(), repository.id());
   }
 
+  /** Covers the refs of every earlier {@link #listRefs}, since a client uploads before it pushes. */
+  void downloadLfsObjects(LfsExport target) throws IOException {
+    lfsBytes += target.downloadMissing(new LfsClient(client, repository.name(), repository.id()));
+  }
+
   long getReceivedBytes() {
-    return lastPack == null ? 0 : lastPack.getCount();
+    return lfsBytes + (lastPack == null ? 0 : lastPack.getCount());
   }
 
   private InputStream sendCommand(String command, List<String> arguments) throws IOException {

@@ -33,7 +33,7 @@ public record RollbackGuard(ExportDirectory output, Consumer<String> warnings) {
 
   private static final long FIRST_EPOCH = 1;
 
-  /** The exported version, and whether the update changed the refs, the policy or the reflog. */
+  /** The exported version, and whether the update changed the refs or the metadata. */
   record UpdateResult(RefSnapshot snapshot, boolean isChanged) {}
 
   /**

@@ -1,5 +1,6 @@
 package dev.mover.cli.importer;
 
+import dev.mover.cli.lfs.LfsClient;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.mover.git.proto.ImportHeader;
@@ -197,6 +198,10 @@ final class ImportWriter implements Closeable {
 
   DestinationHistory openHistory() {
     return remote.openHistory(resourceId);
+  }
+
+  LfsClient openLfsServer() {
+    return remote.openLfsServer(resourceId);
   }
 
   /** Precedes a write from {@code directory}, which may be an export or a replica. */

@@ -1,5 +1,11 @@
 package dev.mover.cli.importer;
 
+import org.jspecify.annotations.Nullable;
+import com.google.protobuf.ByteString;
+import java.util.regex.Matcher;
+import java.util.Objects;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.mover.git.pack.verify.SmallBlobScan;
@@ -9,7 +15,6 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
-import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.eclipse.jgit.errors.MissingObjectException;
@@ -27,30 +32,40 @@ final class LfsPointers {
   /** The version line of any release, extension lines, and the object id. */
   private static final Pattern POINTER =
       Pattern.compile(
-          "version https?://\\S+\\r?\\n(ext-.*\\r?\\n)*oid sha256:\\p{XDigit}{64}\\r?\\n");
+          "version https?://\\S+\\r?\\n(ext-.*\\r?\\n)*oid sha256:(?<oid>\\p{XDigit}{64})\\r?\\n");
 
   private LfsPointers() {}
 
-  /** Returns the path, or else the id, of one pointer that is reachable from {@code roots}. */
-  static Optional<String> findPointer(Repository repository, Collection<ObjectId> roots)
+  /**
+   * Returns the oid of each pointer that {@code roots} reach and {@code knownRoots} do not, with
+   * one of its paths, or else its blob's id. A known root may be absent.
+   */
+  static Map<ByteString, String> findPointers(
+      Repository repository, Collection<ObjectId> roots, Collection<ObjectId> knownRoots)
       throws IOException {
-    if (!mayHavePointer(repository)) {
-      return Optional.empty();
+    Map<ByteString, String> pathsByOid = new LinkedHashMap<>();
+    if (knownRoots.isEmpty() && !mayHavePointer(repository)) {
+      return pathsByOid;
     }
     try (ObjectReader walkReader = new CanonicalObjectReader(repository.newObjectReader());
         ObjectWalk walk = new ObjectWalk(walkReader)) {
       for (ObjectId root : roots) {
         walk.markStart(walk.parseAny(root));
       }
+      for (ObjectId root : knownRoots) {
+        if (walkReader.has(root)) {
+          walk.markUninteresting(walk.parseAny(root));
+        }
+      }
       while (walk.next() != null) {}
       for (RevObject object; (object = walk.nextObject()) != null; ) {
-        if (object.getType() == Constants.OBJ_BLOB && isPointer(object, walk.getObjectReader())) {
-          String path = walk.getPathString();
-          return Optional.of(path == null ? object.name() : path);
+        ByteString oid = object.getType() == Constants.OBJ_BLOB ? readOid(object, walkReader) : null;
+        if (oid != null) {
+          pathsByOid.putIfAbsent(oid, Objects.requireNonNullElse(walk.getPathString(), object.name()));
         }
       }
     }
-    return Optional.empty();
+    return pathsByOid;
   }
 
   /**
@@ -68,11 +83,11 @@ final class LfsPointers {
         String looseId = objectDirectory.relativize(file).toString().replace("/", "");
         Path indexFile = Path.of(file.toString().replaceFirst("\\.pack$", ".idx"));
         if (ObjectId.isId(looseId)
-            ? isPointer(ObjectId.fromString(looseId), reader)
+            ? readOid(ObjectId.fromString(looseId), reader) != null
             : !indexFile.equals(file)
                 && Files.exists(indexFile)
                 && SmallBlobScan.containsMatch(
-                    file, indexFile, MAX_POINTER_BYTES, LfsPointers::matchesPointer)) {
+                    file, indexFile, MAX_POINTER_BYTES, content -> parseOid(content) != null)) {
           return true;
         }
       }
@@ -83,19 +98,20 @@ final class LfsPointers {
     }
   }
 
-  private static boolean isPointer(ObjectId id, ObjectReader reader) throws IOException {
+  /** Returns null unless the object is a pointer. */
+  private static @Nullable ByteString readOid(ObjectId id, ObjectReader reader) throws IOException {
     try {
-      if (reader.getObjectSize(id, ObjectReader.OBJ_ANY) >= MAX_POINTER_BYTES) {
-        return false;
-      }
-      return matchesPointer(reader.open(id).getCachedBytes());
+      return reader.getObjectSize(id, ObjectReader.OBJ_ANY) >= MAX_POINTER_BYTES
+          ? null
+          : parseOid(reader.open(id).getCachedBytes());
     } catch (MissingObjectException e) {
       // The transfer reports it.
-      return false;
+      return null;
     }
   }
 
-  private static boolean matchesPointer(byte[] content) {
-    return POINTER.matcher(new String(content, ISO_8859_1)).lookingAt();
+  private static @Nullable ByteString parseOid(byte[] content) {
+    Matcher pointer = POINTER.matcher(new String(content, ISO_8859_1));
+    return pointer.lookingAt() ? ByteString.fromHex(pointer.group("oid")) : null;
   }
 }

@@ -18,7 +18,7 @@ import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One push over HTTP, with timeouts that a socket cannot provide: for each write, and for the
+ * One push or LFS upload over HTTP, with timeouts that a socket cannot provide: for each write, and for the
  * response in proportion to the request's size. It runs on a virtual thread, whose socket
  * operations can be interrupted.
  */
@@ -67,7 +67,6 @@ final class PushUpload {
 
   private byte[] exchangeBodies(HttpURLConnection connection, RequestBody request)
       throws IOException {
-    connection.setRequestProperty("Content-Type", "application/x-git-receive-pack-request");
     connection.setDoOutput(true);
     connection.setChunkedStreamingMode(PushSender.BUFFER_BYTES);
     startTimer();

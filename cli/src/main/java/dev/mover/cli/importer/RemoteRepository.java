@@ -1,5 +1,6 @@
 package dev.mover.cli.importer;
 
+import dev.mover.cli.lfs.LfsClient;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import dev.mover.cli.api.ApiClient;
@@ -86,6 +87,10 @@ final class RemoteRepository {
 
   DestinationHistory openHistory(String resourceId) {
     return new DestinationHistory(new ReflogClient(client, name, resourceId));
+  }
+
+  LfsClient openLfsServer(String resourceId) {
+    return new LfsClient(client, name, resourceId);
   }
 
   MetadataRestore createMetadataRestore(String resourceId) {
@@ -218,7 +223,8 @@ final class RemoteRepository {
       if (isRestore) {
         connection.setRequestProperty(ImportRequest.RESTORE_HEADER_NAME, "true");
       }
-      return postPush(connection, request);
+      connection.setRequestProperty("Content-Type", "application/x-git-receive-pack-request");
+      return sendUpload(connection, request);
     };
   }
 
@@ -232,7 +238,7 @@ final class RemoteRepository {
     return connection;
   }
 
-  private InputStream postPush(HttpURLConnection connection, RequestBody request)
+  InputStream sendUpload(HttpURLConnection connection, RequestBody request)
       throws IOException {
     try {
       return new ByteArrayInputStream(

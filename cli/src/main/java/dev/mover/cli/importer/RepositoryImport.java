@@ -1,5 +1,6 @@
 package dev.mover.cli.importer;
 
+import java.util.stream.Stream;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.importer.ImportResult.Status;
 import dev.mover.git.proto.ImportHeader;
@@ -334,12 +335,21 @@ final class RepositoryImport {
         decision = compareRefs(source, existing, writer);
       }
       List<Update> updates = decision.updates();
+      // The objects precede the refs that point to them, and a restored policy that is read-only.
+      SourceLfsObjects lfsObjects = SourceLfsObjects.list(source.repository());
+      boolean hasNewLfsObjects = lfsObjects.uploadMissing(remote, writer.openLfsServer(), progress);
       if (updates.isEmpty() && !isNew) {
         // Equal refs do not show that an import wrote them, or may replace them later.
         if (writer.getBaseline() != null || options.adopt()) {
           writer.saveBaseline(decision.baseline());
         }
-        return false;
+        return hasNewLfsObjects;
+      }
+      if (!existing.refs().values().isEmpty()) {
+        // A follower inspects its source only once.
+        lfsObjects
+            .collectWarnings(listNewIds(source, updates), existing.refs().values().values())
+            .forEach(warnings);
       }
       for (Update update : updates) {
         if (source.hasDroppedValue(update.name(), update.oldValue())) {
@@ -364,6 +374,12 @@ final class RepositoryImport {
               transfer.sendUpdates(updates, existing, stageTarget, finalTarget, progress));
       return true;
     }
+  }
+
+  private static List<ObjectId> listNewIds(SourceRepository source, List<Update> updates) {
+    return updates.stream()
+        .flatMap(update -> Stream.ofNullable(source.refs().values().get(update.name())))
+        .toList();
   }
 
   /** Reads both sides again, and returns the source's refs if the destination lacks none. */

@@ -211,13 +211,7 @@ record SourceRepository(
   /** Returns {@link #warnings} and those that need a search of the objects. */
   List<String> collectAllWarnings() throws IOException {
     List<String> allWarnings = new ArrayList<>(warnings);
-    LfsPointers.findPointer(repository, refs.values().values())
-        .ifPresent(
-            path ->
-                allWarnings.add(
-                    "the history has LFS pointers, such as "
-                        + path
-                        + "; their content is not imported and stays on the LFS server"));
+    allWarnings.addAll(SourceLfsObjects.list(repository).collectWarnings(refs.values().values(), List.of()));
     return allWarnings;
   }
 
@@ -317,13 +311,6 @@ record SourceRepository(
       if (!hooks.isEmpty()) {
         warnings.add("hooks are not imported: " + String.join(", ", hooks));
       }
-    }
-    int lfsObjectCount = listFiles(directory, "lfs/objects").size();
-    if (lfsObjectCount > 0) {
-      warnings.add(
-          "LFS objects are not imported, only their pointers: "
-              + lfsObjectCount
-              + " in lfs/objects");
     }
     if (Files.exists(directory.resolve("info/grafts"))) {
       warnings.add("info/grafts is not imported; commits keep their recorded parents");

@@ -16,6 +16,7 @@ public final class HistoryChecker {
       new BlockChecker(violations::add).checkCalls(resourceCalls);
       CleanupChecker.checkCalls(resourceCalls, violations::add);
       new ReflogChecker(violations::add).checkCalls(resourceCalls);
+      LfsChecker.checkCalls(resourceCalls, violations::add);
       PolicyChecker.checkCalls(resourceCalls, violations::add);
     }
     PauseChecker.checkCalls(calls, violations::add);

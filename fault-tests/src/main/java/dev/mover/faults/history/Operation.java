@@ -16,6 +16,8 @@ import java.util.Set;
   @JsonSubTypes.Type(Operation.PolicyWrite.class),
   @JsonSubTypes.Type(Operation.PolicyRead.class),
   @JsonSubTypes.Type(Operation.PolicyProbe.class),
+  @JsonSubTypes.Type(Operation.LfsWrite.class),
+  @JsonSubTypes.Type(Operation.LfsRead.class),
   @JsonSubTypes.Type(Operation.BlockWrite.class),
   @JsonSubTypes.Type(Operation.BlockRead.class),
   @JsonSubTypes.Type(Operation.Attach.class),
@@ -87,6 +89,16 @@ public sealed interface Operation {
   record PolicyProbe(
       Set<Rule> refusingRules, String program, String subject, String ref, String newId)
       implements Operation {}
+
+  /** An upload of an LFS object. Unless it {@code isValid}, its content has another oid. */
+  record LfsWrite(String oid, long sizeBytes, boolean isValid) implements Operation {}
+
+  /**
+   * A lookup or a download of the LFS object {@code oid}, or a listing if that is empty.
+   *
+   * @param isIntact false if a download had a wrong byte
+   */
+  record LfsRead(String oid, Set<String> presentOids, boolean isIntact) implements Operation {}
 
   /**
    * A write or trim. The writes of a volume are numbered from 1.

@@ -35,6 +35,7 @@ public final class Workload implements Closeable {
   private static final int CLONED_REPOSITORY_COUNT = 3;
   private static final int VOLUME_COUNT = 4;
   private static final int POLICY_REPOSITORY_COUNT = 2;
+  private static final int LFS_REPOSITORY_COUNT = 2;
   private static final int LIFECYCLE_NAME_COUNT = 6;
   private static final int MOVE_CLIENT_COUNT = 4;
   private static final int COLD_RESOURCES_PER_VOLUME = 10;
@@ -44,6 +45,7 @@ public final class Workload implements Closeable {
   private static final Duration SOURCE_THINK_TIME = Duration.ofMillis(400);
   private static final Duration PROBE_THINK_TIME = Duration.ofMillis(300);
   private static final Duration POLICY_THINK_TIME = Duration.ofSeconds(3);
+  private static final Duration LFS_THINK_TIME = Duration.ofSeconds(1);
   private static final Duration FEED_THINK_TIME = Duration.ofMillis(200);
   private static final Duration OPERATOR_THINK_TIME = Duration.ofSeconds(1);
   private static final Duration SETUP_TIMEOUT = Duration.ofMinutes(2);
@@ -192,6 +194,19 @@ public final class Workload implements Closeable {
       otherClients.add(client);
       startLoop(POLICY_THINK_TIME, client::writePolicy);
       startLoop(PROBE_THINK_TIME, client::probePolicy);
+      startLoop(OPERATOR_THINK_TIME, createOperator(List.of(resource.name()))::runMove);
+    }
+  }
+
+  /** Adds repositories that each have two writers of LFS objects, a reader and an operator. */
+  public void startLfsClients(String prefix) throws IOException {
+    for (int index = 0; index < LFS_REPOSITORY_COUNT; index++) {
+      Resource resource = createResource(Resource.Kind.REPOSITORY, prefix + "/lfs-" + index);
+      LfsObjectClient client = new LfsObjectClient(context.forkContext(), resource);
+      writers.add(client);
+      startLoop(LFS_THINK_TIME, client::writeData);
+      startLoop(LFS_THINK_TIME, client::writeData);
+      startLoop(PROBE_THINK_TIME, client::readData);
       startLoop(OPERATOR_THINK_TIME, createOperator(List.of(resource.name()))::runMove);
     }
   }

@@ -89,6 +89,7 @@ final class FaultRun {
           workload.startCutoverClients(getNamePrefix(), faults.cutoverResourceCount());
       workload.startImportClients(getNamePrefix(), outputDirectory);
       workload.startPolicyClients(getNamePrefix(), outputDirectory);
+      workload.startLfsClients(getNamePrefix());
       ReplicaCorruptor corruptor =
           new ReplicaCorruptor(
               cluster, history, workload.listPermanentResources(), workload.getCorruptedReplicas());
@@ -131,6 +132,7 @@ final class FaultRun {
       workload.startClients(getNamePrefix(), _ -> List.of());
       workload.startImportClients(getNamePrefix(), outputDirectory);
       workload.startPolicyClients(getNamePrefix(), outputDirectory);
+      workload.startLfsClients(getNamePrefix());
       loadStartMicros = history.getTimeMicros();
       Files.writeString(loadMarker, "");
       Uninterruptibles.sleepUninterruptibly(duration);

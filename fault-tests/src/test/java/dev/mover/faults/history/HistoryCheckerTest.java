@@ -58,6 +58,39 @@ final class HistoryCheckerTest {
   }
 
   @Test
+  void detectsALostLfsObject() {
+    appendCall(new Operation.LfsWrite("a", 1, true), UNKNOWN);
+    appendCall(new Operation.LfsWrite("b", 1, true), OK);
+    appendCall(new Operation.LfsRead("", Set.of("b"), true), OK);
+    assertViolation(new Operation.LfsRead("", Set.of("a"), true), OK, Promise.DURABLE_WRITES);
+  }
+
+  @Test
+  void detectsAnLfsObjectThatDisappears() {
+    appendCall(new Operation.LfsWrite("a", 1, true), UNKNOWN);
+    appendCall(new Operation.LfsRead("a", Set.of("a"), true), OK);
+    assertViolation(new Operation.LfsRead("a", Set.of(), true), OK, Promise.MONOTONIC_READS);
+  }
+
+  @Test
+  void detectsAnLfsObjectWithoutAValidUpload() {
+    appendCall(new Operation.LfsWrite("a", 1, false), UNKNOWN);
+    appendCall(new Operation.LfsWrite("a", 1, true), REFUSED);
+    assertViolation(new Operation.LfsRead("a", Set.of("a"), true), OK, Promise.NO_PHANTOM_WRITES);
+  }
+
+  @Test
+  void detectsAnAcceptedLfsUploadOfWrongContent() {
+    assertViolation(new Operation.LfsWrite("a", 1, false), OK, Promise.NO_PHANTOM_WRITES);
+  }
+
+  @Test
+  void detectsAnLfsDownloadOfWrongContent() {
+    appendCall(new Operation.LfsWrite("a", 1, true), OK);
+    assertViolation(new Operation.LfsRead("a", Set.of("a"), false), OK, Promise.DURABLE_WRITES);
+  }
+
+  @Test
   void detectsALostPolicy() {
     appendCall(new Operation.PolicyWrite(1, Set.of()), UNKNOWN);
     appendCall(new Operation.PolicyWrite(2, Set.of()), OK);

@@ -38,6 +38,8 @@ final class FaultRunTest {
             "RefRead OK",
             "BlockWrite OK",
             "BlockRead OK",
+            "LfsWrite OK",
+            "LfsRead OK",
             "FinalizeImport OK",
             "CompleteFeedRead OK");
     assertThat(report.moveCounts()).containsKey("COMPLETED");

@@ -1,5 +1,6 @@
 package dev.mover.gateway.api;
 
+import dev.mover.gateway.http.JsonBody;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.StreamReadFeature;

@@ -1,5 +1,9 @@
 package dev.mover.gateway.http;
 
+import com.google.common.collect.Iterables;
+import org.eclipse.jetty.http.HttpFields;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.http.HttpURI;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
@@ -109,6 +113,19 @@ public final class Exchange {
     return Request.getServerName(request);
   }
 
+  /** Returns the URL at which the client reached this gateway, also through a reverse proxy. */
+  public String formatBaseUrl() {
+    HttpURI uri = request.getHttpURI();
+    return getForwardedValue("X-Forwarded-Proto", uri.getScheme())
+        + "://"
+        + getForwardedValue("X-Forwarded-Host", uri.getAuthority())
+ + getForwardedValue("X-Forwarded-Prefix", "");
+  }
+
+  private String getForwardedValue(String header, String defaultValue) {
+    return Iterables.getFirst(request.getHeaders().getCSV(header, false), defaultValue);
+  }
+
   public @Nullable String getHeader(HttpHeader header) {
     return request.getHeaders().get(header);
   }
@@ -208,6 +225,15 @@ public final class Exchange {
 
   public void setHeader(String name, String value) {
     response.getHeaders().put(name, value);
+  }
+
+  public void setStatus(int status) {
+    response.setStatus(status);
+  }
+
+  /** Sends an interim response, which keeps a client from timing out. Its failure is ignored. */
+  public void sendProcessing() {
+    var _ = response.writeInterim(HttpStatus.PROCESSING_102, HttpFields.EMPTY).handle((_, _) -> true).join();
   }
 
   public void setContentType(String contentType) {

@@ -78,6 +78,10 @@ public final class GitService implements HttpService {
     return reader;
   }
 
+  RequestLimiter getLimiter() {
+    return limiter;
+  }
+
   @Override
   public boolean matchesRequest(Exchange exchange) {
     return GitPath.parse(exchange.getMethod(), exchange.getPath()).isPresent();

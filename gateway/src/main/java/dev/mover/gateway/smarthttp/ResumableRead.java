@@ -32,7 +32,7 @@ final class ResumableRead {
   private static final int BUFFER_BYTES = 64 << 10;
 
   /** The buffers of a shorter response stay small. */
-  private static final int LONG_RESPONSE_BYTES = 16 << 10;
+  static final int LONG_RESPONSE_BYTES = 16 << 10;
 
   /** Charges the buffers of a long response, or throws. A repeat has no effect. */
   @FunctionalInterface

@@ -45,6 +45,22 @@ public record LfsResponder(
     }
   }
 
+  /** Returns every object. One may be repeated. */
+  public List<LfsObject> listAllObjects() throws IOException {
+    LfsResponse.Builder all = LfsResponse.newBuilder();
+    do {
+      int firstSegment = all.getNextSegment();
+      addPage(firstSegment, all.clearNextSegment());
+    } while (all.getNextSegment() > 0);
+    return all.getObjectsList();
+  }
+
+  /** {@code object} is a result of {@link #listAllObjects}. */
+  public void copyContent(LfsObject object, OutputStream output) throws IOException {
+    long sizeBytes = object.getSizeBytes();
+    writeChunks(object, listChunkIds(object, 0, sizeBytes), 0, sizeBytes, output);
+  }
+
   private void addPage(int firstSegment, LfsResponse.Builder response) throws IOException {
     int start = Math.clamp(firstSegment, 0, index.getSegmentCount());
     int end = Math.min(start + SEGMENTS_PER_PAGE, index.getSegmentCount());
@@ -70,6 +86,14 @@ public record LfsResponder(
     List<ObjectId> chunkIds = position == end ? List.of() : listChunkIds(object, position, end);
     reader.beginResponse();
     response.writeDelimitedTo(output);
+    writeChunks(object, chunkIds, position, end, output);
+  }
+
+  /** {@code chunkIds} are those of the range. */
+  private void writeChunks(
+      LfsObject object, List<ObjectId> chunkIds, long startOffset, long end, OutputStream output)
+      throws IOException {
+    long position = startOffset;
     for (ObjectId chunkId : chunkIds) {
       byte[] blob = readChunk(object, (int) (position / CHUNK_BYTES), chunkId);
       int start = PREFIX_BYTES + (int) (position % CHUNK_BYTES);

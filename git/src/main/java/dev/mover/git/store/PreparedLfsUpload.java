@@ -9,7 +9,6 @@ import dev.mover.git.pack.receive.PackReceiver;
 import dev.mover.git.proto.LfsIndexHead;
 import dev.mover.git.proto.LfsObject;
 import dev.mover.git.proto.RepositoryChange;
-import dev.mover.git.proto.WriteHeader;
 import dev.mover.git.refs.RefState;
 import dev.mover.protocol.Payload;
 import dev.mover.storage.spi.PayloadFiles;
@@ -22,25 +21,22 @@ import java.util.List;
  * an entry, so no later change invalidates it.
  *
  * @param change has no field if the repository already has the object
- * @param skipsPolicy a read-only repository accepts the object
  */
-record PreparedLfsUpload(RepositoryChange change, List<Payload> payloads, boolean skipsPolicy)
+record PreparedLfsUpload(RepositoryChange change, List<Payload> payloads)
     implements RepositoryOperation {
   /** Reads the content to its end. */
   static PreparedLfsUpload receive(
-      WriteHeader header,
+      LfsObject declared,
       InputStream content,
       AppliedState.View view,
       LfsCatalog catalog,
       PayloadFiles files)
       throws IOException {
-    LfsObject declared = header.getLfsUpload();
     LfsPackWriter writer = new LfsPackWriter(declared, content);
-    boolean skipsPolicy = header.getAuthor().getSkipsPolicy();
     LfsIndexHead index = view.state().refState().lfsIndex().parseHead();
     if (catalog.findObject(index, declared.getOid(), view.reader()).isPresent()) {
       writer.verifyContent();
-      return new PreparedLfsUpload(RepositoryChange.getDefaultInstance(), List.of(), skipsPolicy);
+      return new PreparedLfsUpload(RepositoryChange.getDefaultInstance(), List.of());
     }
     PackLimits.checkLimit(
         "the number of LFS objects",
@@ -53,7 +49,7 @@ record PreparedLfsUpload(RepositoryChange change, List<Payload> payloads, boolea
           writer.writePack(temporaryFiles, view.reader().getMemory());
       RepositoryChange.Builder change = RepositoryChange.newBuilder().setLfsObject(packed.object());
       List<Payload> payloads = ChangePacks.addPack(packed.pack(), change, files);
-      return new PreparedLfsUpload(change.build(), payloads, skipsPolicy);
+      return new PreparedLfsUpload(change.build(), payloads);
     }
   }
 
@@ -69,7 +65,7 @@ record PreparedLfsUpload(RepositoryChange change, List<Payload> payloads, boolea
 
   @Override
   public Result decide(RefState current) {
-    if (current.policy().isReadOnly() && !skipsPolicy) {
+    if (current.policy().isReadOnly()) {
       return Result.ofRejection(PolicyCheck.READ_ONLY_REASON, current);
     }
     return change.hasLfsObject()

@@ -1,10 +1,8 @@
-package dev.mover.gateway.api;
+package dev.mover.gateway.http;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import dev.mover.gateway.http.Exchange;
-import dev.mover.gateway.http.HttpError;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.runtime.text.Sizes;
@@ -14,8 +12,8 @@ import java.io.InputStream;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the body of one API request, and holds the memory of its bytes and tree until closed. */
-final class JsonBody implements AutoCloseable {
+/** Reads the body of one request, and holds the memory of its bytes and tree until closed. */
+public final class JsonBody implements AutoCloseable {
   private static final int MAX_BODY_BYTES = 4 << 20;
 
   /** A body below this length needs no reservation, so a full pool cannot block a revocation. */
@@ -30,11 +28,11 @@ final class JsonBody implements AutoCloseable {
   private final MemoryAccount account;
   private @Nullable MemoryReservation memory;
 
-  JsonBody(MemoryAccount account) {
+  public JsonBody(MemoryAccount account) {
     this.account = account;
   }
 
-  JsonNode readTree(Exchange exchange, JsonMapper mapper) throws IOException {
+  public JsonNode readTree(Exchange exchange, JsonMapper mapper) throws IOException {
     try (InputStream input = exchange.openRequestBody()) {
       byte[] buffer = new byte[UNRESERVED_BODY_BYTES];
       int length = 0;

@@ -1,5 +1,6 @@
 package dev.mover.git;
 
+import dev.mover.storage.spi.ReadFallback;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,7 +20,6 @@ import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.VersionedDigest;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -177,6 +177,10 @@ class LfsStoreTest extends RepositoryFixture {
           .isInstanceOf(CorruptCopyException.class);
       assertThatThrownBy(() -> repository.store.verify(true))
           .isInstanceOf(CorruptCopyException.class);
+      repository.fallback =
+          (_, request, response) -> peer.read(request.newInput(), response, ReadFallback.NONE);
+      assertThat(download(content, 7, 2 << 20)).isEqualTo(Arrays.copyOfRange(content, 7, 7 + (2 << 20)));
+      repository.fallback = ReadFallback.NONE;
       repository.store.patchDamage(
           List.of(new TestSource(peer)),
           new SavedDataTarget(temporaryDirectory.resolve("saved"), _ -> {}));
@@ -261,8 +265,10 @@ class LfsStoreTest extends RepositoryFixture {
   }
 
   private InputStream sendQuery(LfsQuery.Builder query) throws IOException {
-    return new ByteArrayInputStream(
-        repository.readResponse(GitRequests.encodeLfsQuery(query.build())::writeTo));
+    ByteString.Output response = ByteString.newOutput();
+    repository.store.read(
+        GitRequests.encodeLfsQuery(query.build()).newInput(), response, repository.fallback);
+    return response.toByteString().newInput();
   }
 
   private static String getRejection(ByteString outcome) throws IOException {

@@ -39,6 +39,7 @@ public final class UploadPackService {
   private final ObjectReader reader;
   private final ReachabilitySource reachability;
   private final LfsCatalog lfsCatalog;
+  private final ReadFallback fallback;
   private final PeerContinuation peers;
 
   /** A request cannot be read twice, so the gateway replays one for which this cannot grow. */
@@ -54,6 +55,7 @@ public final class UploadPackService {
     this.reachability = reachability;
     this.state = state;
     this.reader = reader;
+    this.fallback = fallback;
     this.peers = new PeerContinuation(fallback);
     requestMemory =
         new WorkingMemory(reader.getMemory().getAccount().withPool(MemoryPool.FETCH_REQUESTS));
@@ -90,7 +92,7 @@ public final class UploadPackService {
       case READ_LFS ->
           new LfsResponder(
                   lfsCatalog, state.lfsIndex().parseHead(), state.policy().isReadOnly(), reader)
-              .sendResponse(LfsQuery.parseFrom(input), response);
+              .sendResponse(LfsQuery.parseFrom(input), response, fallback);
       case OPERATION_UNSPECIFIED, UNRECOGNIZED ->
           throw new InvalidRequestException("unknown read operation " + header.getOperationValue());
     }

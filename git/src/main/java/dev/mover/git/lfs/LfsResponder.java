@@ -1,5 +1,9 @@
 package dev.mover.git.lfs;
 
+import com.google.common.io.CountingOutputStream;
+import dev.mover.git.pack.io.DeviceReadException;
+import dev.mover.git.wire.GitRequests;
+import dev.mover.storage.spi.ReadFallback;
 import static dev.mover.git.lfs.LfsChunks.CHUNK_BYTES;
 import static dev.mover.git.lfs.LfsChunks.PREFIX_BYTES;
 
@@ -26,7 +30,7 @@ public record LfsResponder(
 
   private static final int SEGMENTS_PER_PAGE = 64;
 
-  public void sendResponse(LfsQuery query, OutputStream output) throws IOException {
+  public void sendResponse(LfsQuery query, OutputStream output, ReadFallback fallback) throws IOException {
     LfsResponse.Builder response = LfsResponse.newBuilder().setIsReadOnly(isReadOnly);
     if (query.hasFirstSegment()) {
       addPage(query.getFirstSegment(), response);
@@ -38,7 +42,9 @@ public record LfsResponder(
       catalog.findObject(index, oid, reader).ifPresent(response::addObjects);
     }
     if (query.hasRange() && response.getObjectsCount() == 1) {
-      sendContent(response.build(), query.getRange(), output);
+      sendContent(response.build(), query.getRange(), output, fallback);
+    } else if (query.getRange().getIsContinuation()) {
+      throw new InvalidRequestException("the LFS object to continue does not exist");
     } else {
       reader.beginResponse();
       response.build().writeDelimitedTo(output);
@@ -74,31 +80,46 @@ public record LfsResponder(
     }
   }
 
-  /** Sends no byte of a chunk that has not passed its checksums. */
-  private void sendContent(LfsResponse response, LfsQuery.Range range, OutputStream output)
+  /** After damage, another member supplies the rest. */
+  private void sendContent(
+      LfsResponse response, LfsQuery.Range range, OutputStream output, ReadFallback fallback)
       throws IOException {
     LfsObject object = response.getObjects(0);
-    long position = Math.clamp(range.getOffsetBytes(), 0, object.getSizeBytes());
+    long start = Math.clamp(range.getOffsetBytes(), 0, object.getSizeBytes());
     long end =
         Math.min(
-            position + Math.clamp(range.getMaxLengthBytes(), 0, MAX_RANGE_BYTES),
+            start + Math.clamp(range.getMaxLengthBytes(), 0, MAX_RANGE_BYTES),
             object.getSizeBytes());
-    List<ObjectId> chunkIds = position == end ? List.of() : listChunkIds(object, position, end);
+    List<ObjectId> chunkIds = start == end ? List.of() : listChunkIds(object, start, end);
     reader.beginResponse();
-    response.writeDelimitedTo(output);
-    writeChunks(object, chunkIds, position, end, output);
+    if (!range.getIsContinuation()) {
+      response.writeDelimitedTo(output);
+    }
+    CountingOutputStream content = new CountingOutputStream(output);
+    try {
+      writeChunks(object, chunkIds, start, end, content);
+    } catch (CorruptCopyException | DeviceReadException e) {
+      reader.releaseMemory();
+      LfsQuery.Builder remainder = LfsQuery.newBuilder().addOids(object.getOid());
+      remainder
+          .getRangeBuilder()
+          .setOffsetBytes(start + content.getCount())
+          .setMaxLengthBytes(end - start - content.getCount())
+          .setIsContinuation(true);
+      fallback.readFromPeer(e, GitRequests.encodeLfsQuery(remainder.build()), output);
+    }
   }
 
-  /** {@code chunkIds} are those of the range. */
+  /** {@code chunkIds} are those of the range. Writes no byte of a chunk that is damaged. */
   private void writeChunks(
-      LfsObject object, List<ObjectId> chunkIds, long startOffset, long end, OutputStream output)
+      LfsObject object, List<ObjectId> chunkIds, long start, long end, OutputStream output)
       throws IOException {
-    long position = startOffset;
+    long position = start;
     for (ObjectId chunkId : chunkIds) {
       byte[] blob = readChunk(object, (int) (position / CHUNK_BYTES), chunkId);
-      int start = PREFIX_BYTES + (int) (position % CHUNK_BYTES);
-      int length = (int) Math.min(blob.length - start, end - position);
-      output.write(blob, start, length);
+      int offset = PREFIX_BYTES + (int) (position % CHUNK_BYTES);
+      int length = (int) Math.min(blob.length - offset, end - position);
+      output.write(blob, offset, length);
       position += length;
     }
   }

@@ -80,7 +80,8 @@ class LfsImportExportTest extends ImportTestBase {
     if (format.equals("bundle")) {
       runner.runJson("repo unbundle %s/backup --to %s/unbundled".formatted(directory, directory));
     }
-    Path source = directory.resolve(format.equals("bundle") ? "unbundled" : "backup", name + ".git");
+    Path source =
+        directory.resolve(format.equals("bundle") ? "unbundled" : "backup", name + ".git");
 
     assertThat(importSource(source, name + "-copy").at("/0/warnings")).isEmpty();
 
@@ -99,7 +100,8 @@ class LfsImportExportTest extends ImportTestBase {
   }
 
   private String formatImport(Path source, String destination) {
-    return "repo import %s --name %s --state-dir %s/state".formatted(source, destination, directory);
+    return "repo import %s --name %s --state-dir %s/state"
+        .formatted(source, destination, directory);
   }
 
   private JsonNode importSource(Path source, String destination) throws Exception {

@@ -1,6 +1,5 @@
 package dev.mover.git;
 
-import dev.mover.storage.spi.ReadFallback;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +17,7 @@ import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.PreparedWrite;
+import dev.mover.storage.spi.ReadFallback;
 import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.VersionedDigest;
 import java.io.IOException;
@@ -179,7 +179,8 @@ class LfsStoreTest extends RepositoryFixture {
           .isInstanceOf(CorruptCopyException.class);
       repository.fallback =
           (_, request, response) -> peer.read(request.newInput(), response, ReadFallback.NONE);
-      assertThat(download(content, 7, 2 << 20)).isEqualTo(Arrays.copyOfRange(content, 7, 7 + (2 << 20)));
+      assertThat(download(content, 7, 2 << 20))
+          .isEqualTo(Arrays.copyOfRange(content, 7, 7 + (2 << 20)));
       repository.fallback = ReadFallback.NONE;
       repository.store.patchDamage(
           List.of(new TestSource(peer)),

@@ -1,11 +1,11 @@
 package dev.mover.cli.api;
 
-import dev.mover.git.wire.LfsProtocol;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Throwables;
+import dev.mover.git.wire.LfsProtocol;
 import dev.mover.runtime.tls.TlsTrust;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -332,7 +332,9 @@ public final class ApiClient {
         "the gateway answered HTTP "
             + connection.getResponseCode()
             + ": "
-            + (LfsProtocol.MEDIA_TYPE.equals(connection.getContentType()) ? MAPPER.readTree(body).path("message").asText() : body));
+            + (LfsProtocol.MEDIA_TYPE.equals(connection.getContentType())
+                ? MAPPER.readTree(body).path("message").asText()
+                : body));
   }
 
   /** Reads the whole response body, whatever the status. */

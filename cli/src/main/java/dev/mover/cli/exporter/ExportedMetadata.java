@@ -28,7 +28,8 @@ import org.eclipse.jgit.lib.ObjectId;
  * The policy and the reflog of an export. The reflog's file has one entry of the API on each line,
  * oldest first. An update appends to it, and then replaces this record's file.
  *
- * @param hash the cluster's hash of both and of the LFS objects, or empty if they changed while they were read
+ * @param hash the cluster's hash of both and of the LFS objects, or empty if they changed while
+ *     they were read
  * @param policy a response of {@code /repositories/policy}
  * @param reflogBytes the committed length of the reflog's file
  * @param lastEntry the last committed line, or a JSON null
@@ -96,7 +97,8 @@ public record ExportedMetadata(String hash, JsonNode policy, long reflogBytes, J
   }
 
   /**
-   * Also adds the new LFS objects. Returns whether the files changed. Sends no request if the last listing had the stored hash.
+   * Also adds the new LFS objects. Returns whether the files changed. Sends no request if the last
+   * listing had the stored hash.
    */
   static boolean updateFiles(Path directory, FetchClient source, TemporaryFiles temporaryFiles)
       throws IOException {

@@ -1,6 +1,5 @@
 package dev.mover.cli.exporter;
 
-import dev.mover.cli.lfs.LfsClient;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import com.google.common.io.CountingInputStream;
@@ -8,6 +7,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.api.ReflogClient;
 import dev.mover.cli.api.UploadPackCommands;
+import dev.mover.cli.lfs.LfsClient;
 import dev.mover.git.wire.GitRequests;
 import dev.mover.git.wire.PacketLines;
 import java.io.IOException;
@@ -142,7 +142,8 @@ final class FetchClient {
   }
 
   /**
-   * Returns the hash of the policy, the reflog and the LFS index at {@link #listRefs}; null before version 0.4.0.
+   * Returns the hash of the policy, the reflog and the LFS index at {@link #listRefs}; null before
+   * version 0.4.0.
    */
   @Nullable String getListedMetadataHash() {
     return listedMetadataHash;
@@ -165,7 +166,9 @@ final class FetchClient {
     return new ReflogClient(client, repository.name(), repository.id());
   }
 
-  /** Covers the refs of every earlier {@link #listRefs}, since a client uploads before it pushes. */
+  /**
+   * Covers the refs of every earlier {@link #listRefs}, since a client uploads before it pushes.
+   */
   void downloadLfsObjects(LfsExport target) throws IOException {
     lfsBytes += target.downloadMissing(new LfsClient(client, repository.name(), repository.id()));
   }

@@ -1,8 +1,8 @@
 package dev.mover.cli.importer;
 
-import dev.mover.cli.lfs.LfsClient;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import dev.mover.cli.lfs.LfsClient;
 import dev.mover.git.proto.ImportHeader;
 import dev.mover.git.wire.ImportRequest;
 import dev.mover.git.wire.PacketLines;

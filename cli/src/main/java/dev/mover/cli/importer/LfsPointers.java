@@ -1,13 +1,8 @@
 package dev.mover.cli.importer;
 
-import org.jspecify.annotations.Nullable;
-import com.google.protobuf.ByteString;
-import java.util.regex.Matcher;
-import java.util.Objects;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.protobuf.ByteString;
 import dev.mover.git.pack.verify.SmallBlobScan;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,6 +10,10 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.eclipse.jgit.errors.MissingObjectException;
@@ -24,6 +23,7 @@ import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.lib.Repository;
 import org.eclipse.jgit.revwalk.ObjectWalk;
 import org.eclipse.jgit.revwalk.RevObject;
+import org.jspecify.annotations.Nullable;
 
 /** Finds Git LFS pointers by their content, because a mirror has no other trace of LFS. */
 final class LfsPointers {
@@ -59,9 +59,11 @@ final class LfsPointers {
       }
       while (walk.next() != null) {}
       for (RevObject object; (object = walk.nextObject()) != null; ) {
-        ByteString oid = object.getType() == Constants.OBJ_BLOB ? readOid(object, walkReader) : null;
+        ByteString oid =
+            object.getType() == Constants.OBJ_BLOB ? readOid(object, walkReader) : null;
         if (oid != null) {
-          pathsByOid.putIfAbsent(oid, Objects.requireNonNullElse(walk.getPathString(), object.name()));
+          pathsByOid.putIfAbsent(
+              oid, Objects.requireNonNullElse(walk.getPathString(), object.name()));
         }
       }
     }

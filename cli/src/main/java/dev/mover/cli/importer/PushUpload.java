@@ -18,8 +18,8 @@ import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One push or LFS upload over HTTP, with timeouts that a socket cannot provide: for each write, and for the
- * response in proportion to the request's size. It runs on a virtual thread, whose socket
+ * One push or LFS upload over HTTP, with timeouts that a socket cannot provide: for each write, and
+ * for the response in proportion to the request's size. It runs on a virtual thread, whose socket
  * operations can be interrupted.
  */
 final class PushUpload {

@@ -1,6 +1,5 @@
 package dev.mover.cli.importer;
 
-import dev.mover.cli.lfs.LfsClient;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import dev.mover.cli.api.ApiClient;
@@ -10,6 +9,7 @@ import dev.mover.cli.api.RequestFields;
 import dev.mover.cli.api.UploadPackCommands;
 import dev.mover.cli.exporter.CopyHistory;
 import dev.mover.cli.exporter.RollbackGuard;
+import dev.mover.cli.lfs.LfsClient;
 import dev.mover.git.wire.ImportRequest;
 import dev.mover.git.wire.PacketLines;
 import dev.mover.protocol.ImportRecord;
@@ -238,8 +238,7 @@ final class RemoteRepository {
     return connection;
   }
 
-  InputStream sendUpload(HttpURLConnection connection, RequestBody request)
-      throws IOException {
+  InputStream sendUpload(HttpURLConnection connection, RequestBody request) throws IOException {
     try {
       return new ByteArrayInputStream(
           new PushUpload(queryTimeout.multipliedBy(PUSH_TIMEOUT_FACTOR))

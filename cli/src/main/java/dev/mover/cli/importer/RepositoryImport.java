@@ -1,6 +1,5 @@
 package dev.mover.cli.importer;
 
-import java.util.stream.Stream;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.importer.ImportResult.Status;
 import dev.mover.git.proto.ImportHeader;
@@ -22,6 +21,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;

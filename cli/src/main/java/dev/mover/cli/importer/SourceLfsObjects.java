@@ -79,7 +79,9 @@ record SourceLfsObjects(
     return warnings;
   }
 
-  /** Returns whether the destination lacked an object. {@code progress} receives each one's size. */
+  /**
+   * Returns whether the destination lacked an object. {@code progress} receives each one's size.
+   */
   boolean uploadMissing(RemoteRepository remote, LfsClient server, LongConsumer progress)
       throws IOException {
     List<LfsObject> missing = server.selectMissing(contents.keySet());

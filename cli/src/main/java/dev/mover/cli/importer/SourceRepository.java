@@ -211,7 +211,8 @@ record SourceRepository(
   /** Returns {@link #warnings} and those that need a search of the objects. */
   List<String> collectAllWarnings() throws IOException {
     List<String> allWarnings = new ArrayList<>(warnings);
-    allWarnings.addAll(SourceLfsObjects.list(repository).collectWarnings(refs.values().values(), List.of()));
+    allWarnings.addAll(
+        SourceLfsObjects.list(repository).collectWarnings(refs.values().values(), List.of()));
     return allWarnings;
   }
 

@@ -1,10 +1,9 @@
 package dev.mover.faults.load;
 
-import java.nio.file.Files;
-import com.google.common.io.MoreFiles;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.mover.cli.api.ApiClient;
@@ -20,6 +19,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -111,7 +111,8 @@ final class LfsObjectClient implements ResourceClient {
     } else {
       recordCall(
           createRead(upload, false, true),
-          server -> createRead(upload, server.selectMissing(List.of(upload.object)).isEmpty(), true));
+          server ->
+              createRead(upload, server.selectMissing(List.of(upload.object)).isEmpty(), true));
     }
   }
 
@@ -269,7 +270,8 @@ final class LfsObjectClient implements ResourceClient {
 
   private static String describeOids(Set<String> oids) {
     return "%d LFS objects with the hash %s"
-        .formatted(oids.size(), Hashing.sha256().hashUnencodedChars(new TreeSet<>(oids).toString()));
+        .formatted(
+            oids.size(), Hashing.sha256().hashUnencodedChars(new TreeSet<>(oids).toString()));
   }
 
   private static byte[] generateContent(long seed, int sizeBytes) {

@@ -1,30 +1,30 @@
 package dev.mover.faults.acceptance;
 
-import java.util.Comparator;
 import static dev.mover.faults.fixture.LfsHttpClient.computeOid;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.primitives.Bytes;
+import com.google.common.util.concurrent.RateLimiter;
 import dev.mover.faults.fixture.BackgroundClient;
 import dev.mover.faults.fixture.GatewayClient;
 import dev.mover.faults.fixture.GitClient;
 import dev.mover.faults.fixture.LfsHttpClient;
 import dev.mover.faults.fixture.Polling;
-import com.google.common.util.concurrent.RateLimiter;
-import java.io.UncheckedIOException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PipedInputStream;
 import java.io.PipedOutputStream;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -86,8 +86,7 @@ class LfsAcceptanceTest extends ConvergenceTestBase {
     client.uploadObject(generateBytes(30 * MIB));
     Queue<String> oids = new ConcurrentLinkedQueue<>();
     // The rate only bounds the test's disk usage: it is twice the move's bandwidth.
-    RateLimiter offeredKib =
-        RateLimiter.create(20 << 10);
+    RateLimiter offeredKib = RateLimiter.create(20 << 10);
     List<Writer> writers = new ArrayList<>();
     for (int index = 0; index < writerCount; index++) {
       writers.add(

@@ -1,6 +1,5 @@
 package dev.mover.gateway.api;
 
-import dev.mover.gateway.http.JsonBody;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -23,6 +22,7 @@ import dev.mover.gateway.auth.SharedLimit;
 import dev.mover.gateway.http.Exchange;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.gateway.http.HttpService;
+import dev.mover.gateway.http.JsonBody;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;

@@ -1,9 +1,5 @@
 package dev.mover.gateway.http;
 
-import com.google.common.collect.Iterables;
-import org.eclipse.jetty.http.HttpFields;
-import org.eclipse.jetty.http.HttpStatus;
-import org.eclipse.jetty.http.HttpURI;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
@@ -23,7 +19,10 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.zip.GZIPInputStream;
 import org.eclipse.jetty.http.HttpException;
+import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.http.HttpURI;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -119,11 +118,11 @@ public final class Exchange {
     return getForwardedValue("X-Forwarded-Proto", uri.getScheme())
         + "://"
         + getForwardedValue("X-Forwarded-Host", uri.getAuthority())
- + getForwardedValue("X-Forwarded-Prefix", "");
+        + getForwardedValue("X-Forwarded-Prefix", "");
   }
 
   private String getForwardedValue(String header, String defaultValue) {
-    return Iterables.getFirst(request.getHeaders().getCSV(header, false), defaultValue);
+    return request.getHeaders().getCSV(header, false).stream().findFirst().orElse(defaultValue);
   }
 
   public @Nullable String getHeader(HttpHeader header) {
@@ -233,7 +232,11 @@ public final class Exchange {
 
   /** Sends an interim response, which keeps a client from timing out. Its failure is ignored. */
   public void sendProcessing() {
-    var _ = response.writeInterim(HttpStatus.PROCESSING_102, HttpFields.EMPTY).handle((_, _) -> true).join();
+    var _ =
+        response
+            .writeInterim(HttpStatus.PROCESSING_102, HttpFields.EMPTY)
+            .handle((_, _) -> true)
+            .join();
   }
 
   public void setContentType(String contentType) {

@@ -73,7 +73,10 @@ record LfsBatch(boolean isUpload, List<Item> items) {
             object -> storedSizes.put(LfsOids.formatOid(object.getOid()), object.getSizeBytes()));
     ObjectNode response = JsonNodeFactory.instance.objectNode();
     ArrayNode objects =
-        response.put("transfer", BASIC_TRANSFER).put("hash_algo", HASH_ALGORITHM).putArray("objects");
+        response
+            .put("transfer", BASIC_TRANSFER)
+            .put("hash_algo", HASH_ALGORITHM)
+            .putArray("objects");
     for (Item item : items) {
       ObjectNode object = objects.addObject().put("oid", item.oid()).put("size", item.sizeBytes());
       Long storedBytes = storedSizes.get(item.oid());

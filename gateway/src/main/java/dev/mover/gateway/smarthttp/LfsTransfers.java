@@ -1,6 +1,5 @@
 package dev.mover.gateway.smarthttp;
 
-import dev.mover.runtime.memory.MemoryReservation;
 import com.google.common.base.Throwables;
 import com.google.common.io.CountingOutputStream;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -21,6 +20,7 @@ import dev.mover.git.wire.GitRequests;
 import dev.mover.protocol.ResourceRoute;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.client.RpcClient;
+import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.runtime.text.Sizes;
 import dev.mover.storage.spi.ResourceAccess.RequestBody;
 import java.io.IOException;
@@ -98,7 +98,7 @@ public record LfsTransfers(
       RequestBody write = GitRequests.encodeLfsUpload(authors.createAuthor(claims), object, spool);
       PushOutcome outcome =
           PushOutcome.parseFrom(
-commitWrite(repository, write, object.getSizeBytes(), exchange::sendProcessing));
+              commitWrite(repository, write, object.getSizeBytes(), exchange::sendProcessing));
       if (outcome.getRejectionsCount() > 0) {
         throw new HttpError(HttpError.Code.PERMISSION_DENIED, outcome.getRejections(0).getReason());
       }
@@ -107,7 +107,8 @@ commitWrite(repository, write, object.getSizeBytes(), exchange::sendProcessing))
   }
 
   private ByteString commitWrite(
-      ResourceRoute repository, RequestBody write, long contentBytes, Runnable keepalive) throws IOException {
+      ResourceRoute repository, RequestBody write, long contentBytes, Runnable keepalive)
+      throws IOException {
     MemoryReservation memory =
         contentBytes <= MAX_MULTIPLEXED_CONTENT_BYTES
             ? spools.getMemoryAccount(repository).tryReserve(contentBytes)
@@ -237,7 +238,8 @@ commitWrite(repository, write, object.getSizeBytes(), exchange::sendProcessing))
   private static <T> T awaitResult(Future<T> result, Runnable keepalive) throws IOException {
     while (true) {
       try {
-        return Uninterruptibles.getUninterruptibly(result, PROCESSING_INTERVAL);
+        return Objects.requireNonNull(
+            Uninterruptibles.getUninterruptibly(result, PROCESSING_INTERVAL));
       } catch (TimeoutException e) {
         keepalive.run();
       } catch (ExecutionException e) {

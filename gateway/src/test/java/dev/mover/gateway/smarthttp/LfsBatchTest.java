@@ -47,7 +47,8 @@ class LfsBatchTest {
   @Test
   void refusesAWholeRequestThatItCannotAnswer() {
     String manyObjects = String.join(",", Collections.nCopies(1001, "{}"));
-    assertThatThrownBy(() -> answerRequest("{'operation': 'upload', 'objects': [" + manyObjects + "]}"))
+    assertThatThrownBy(
+            () -> answerRequest("{'operation': 'upload', 'objects': [" + manyObjects + "]}"))
         .hasMessageContaining("the limit is 1000");
     assertThatThrownBy(() -> answerRequest("{'operation': 'verify', 'objects': []}"))
         .hasMessageContaining("operation must be");
@@ -59,7 +60,8 @@ class LfsBatchTest {
   @Test
   void offersAnActionOnlyForAValidObjectOfAnyJsonRequest() throws IOException {
     List<String> values =
-        List.of("null", "true", "-1", "7", "1e400", "''", "'OID'", "'OID0'", "[]", "['basic']", "{}");
+        List.of(
+            "null", "true", "-1", "7", "1e400", "''", "'OID'", "'OID0'", "[]", "['basic']", "{}");
     Random random = new Random(1);
     int actionCount = 0;
     for (int count = 0; count < 20_000; count++) {

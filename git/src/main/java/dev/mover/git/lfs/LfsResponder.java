@@ -1,20 +1,20 @@
 package dev.mover.git.lfs;
 
-import com.google.common.io.CountingOutputStream;
-import dev.mover.git.pack.io.DeviceReadException;
-import dev.mover.git.wire.GitRequests;
-import dev.mover.storage.spi.ReadFallback;
 import static dev.mover.git.lfs.LfsChunks.CHUNK_BYTES;
 import static dev.mover.git.lfs.LfsChunks.PREFIX_BYTES;
 
+import com.google.common.io.CountingOutputStream;
 import com.google.protobuf.ByteString;
 import dev.mover.git.pack.ObjectReader;
+import dev.mover.git.pack.io.DeviceReadException;
 import dev.mover.git.proto.LfsIndexHead;
 import dev.mover.git.proto.LfsObject;
 import dev.mover.git.proto.LfsQuery;
 import dev.mover.git.proto.LfsResponse;
+import dev.mover.git.wire.GitRequests;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InvalidRequestException;
+import dev.mover.storage.spi.ReadFallback;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
@@ -30,7 +30,8 @@ public record LfsResponder(
 
   private static final int SEGMENTS_PER_PAGE = 64;
 
-  public void sendResponse(LfsQuery query, OutputStream output, ReadFallback fallback) throws IOException {
+  public void sendResponse(LfsQuery query, OutputStream output, ReadFallback fallback)
+      throws IOException {
     LfsResponse.Builder response = LfsResponse.newBuilder().setIsReadOnly(isReadOnly);
     if (query.hasFirstSegment()) {
       addPage(query.getFirstSegment(), response);

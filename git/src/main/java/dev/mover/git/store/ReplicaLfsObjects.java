@@ -24,7 +24,8 @@ public final class ReplicaLfsObjects {
     if (manifest == null) {
       return Map.of();
     }
-    RepositoryState state = RepositoryState.fromManifest(manifest, RefTable.EMPTY, files.getPacks());
+    RepositoryState state =
+        RepositoryState.fromManifest(manifest, RefTable.EMPTY, files.getPacks());
     LfsIndexHead index = state.refState().lfsIndex().parseHead();
     Map<LfsObject, RequestBody> contents = new LinkedHashMap<>();
     try (ObjectReader indexReader = state.openReader()) {

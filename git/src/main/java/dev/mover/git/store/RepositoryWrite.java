@@ -70,7 +70,8 @@ final class RepositoryWrite implements PreparedWrite {
           case HEAD_TARGET -> PreparedHeadUpdate.parse(header, view.state().refState());
           case POLICY_UPDATE -> PreparedPolicyUpdate.parse(header.getPolicyUpdate());
           case REFLOG_RESTORE -> PreparedReflogRestore.parse(header.getReflogRestore());
-          case LFS_UPLOAD -> PreparedLfsUpload.receive(header.getLfsUpload(), input, view, lfsCatalog, payloads);
+          case LFS_UPLOAD ->
+              PreparedLfsUpload.receive(header.getLfsUpload(), input, view, lfsCatalog, payloads);
           case OPERATION_NOT_SET -> throw new InvalidRequestException("unknown write operation");
         };
     ClientChanges clientChanges = null;

@@ -175,7 +175,11 @@ public final class Settings {
           Durations::parse,
           "Time after that delay in which HTTP requests in progress may finish.");
   public static final Setting<Long> GATEWAY_MAX_PUSH_SIZE =
-      define("gateway.maxPushSize", "16GiB", Sizes::parse, "Largest request body of one push.");
+      define(
+          "gateway.maxPushSize",
+          "16GiB",
+          Sizes::parse,
+          "Largest request body of one push, and largest LFS object.");
 
   public static final Setting<String> GATEWAY_PRE_RECEIVE_URL =
       define(

@@ -81,6 +81,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import dev.mover.storage.transfer.SealService;
+import dev.mover.storage.transfer.RemainderService;
 import java.util.function.Consumer;
 
 /**
@@ -303,11 +305,7 @@ public final class StorageNode implements Closeable {
                 request,
                 writes.createQueuedHandler()));
     server.registerMultiplexed(StorageMethods.READ, readBatcher::enqueueRead);
-    CommandService commands =
-        new CommandService(group, state, reports, namespaces, retentionTimers);
     StepDispatcher steps = new StepDispatcher(server);
-    steps.registerExecute(commands::handleCommand);
-    steps.registerExecuteBatch(commands::handleBatch);
     steps.registerGetCopies(queries::getCopies);
     server.register(StorageMethods.LIST_COPIES, queries::listCopies);
     server.register(StorageMethods.LIST_CHANGED_COPIES, queries::listChangedCopies);
@@ -322,6 +320,13 @@ public final class StorageNode implements Closeable {
             group, state, replicas, relays, namespaces, diskSpace, batchRestores);
     steps.registerTransferRound(rounds::handleTransferRound);
     steps.registerTransferBatch(rounds::handleTransferBatch);
+    RemainderService remainders =
+        new RemainderService(group, replicas, namespaces, diskSpace, rounds::getBandwidthLimit);
+    steps.registerAppendRemainder(remainders::handleAppend);
+    CommandService commands =
+        new CommandService(group, state, reports, namespaces, retentionTimers, remainders);
+    steps.registerExecute(commands::handleCommand);
+    steps.registerExecuteBatch(commands::handleBatch);
 
     steps.registerInspect(reports::inspectCopy);
     server.register(StorageMethods.RECONCILE, reconciliation::reconcileNamespace);

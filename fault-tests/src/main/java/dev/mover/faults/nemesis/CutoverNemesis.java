@@ -29,7 +29,7 @@ import java.util.function.Predicate;
  * Stalls the cutovers of one resource by blocking every coordinator at that resource's failpoints.
  * It runs beside the {@link Nemesis} of each group.
  *
- * <p>Each round delays Seal until a write has passed the write gate, which forces a Pause. Some
+ * <p>Each round delays Seal until after a write and denies it a remainder, which forces a Pause. Some
  * rounds then stall until the source ends the pause, and some until the destination is activated
  * without a coordinator. The blocked steps are sent late.
  */
@@ -78,11 +78,13 @@ final class CutoverNemesis {
       }
     } finally {
       blockOnlySteps();
+      setFailpoint(NodeRole.STORAGE, "storage.prepareDestination", /* fails= */ false);
     }
   }
 
   private void runRound() throws IOException {
     Uninterruptibles.sleepUninterruptibly(GATE_DELAY);
+    setFailpoint(NodeRole.STORAGE, "storage.prepareDestination", /* fails= */ true);
     blockOnlySteps("after.Pause", "before.Activate");
     if (awaitBlockedStep(STEP_TIMEOUT) && isReached("after.Pause")) {
       observePause(random.nextInt(3) == 0 && getRemainingTime().compareTo(maxPause) > 0);
@@ -214,8 +216,12 @@ final class CutoverNemesis {
   }
 
   private void setGatewayActivationFails(boolean fails) throws IOException {
-    String name = "gateway.before-activate@" + resource.id();
-    for (String nodeId : cluster.getNodeIds(NodeRole.GATEWAY)) {
+    setFailpoint(NodeRole.GATEWAY, "gateway.before-activate", fails);
+  }
+
+  private void setFailpoint(NodeRole role, String point, boolean fails) throws IOException {
+    String name = point + "@" + resource.id();
+    for (String nodeId : cluster.getNodeIds(role)) {
       if (fails) {
         cluster.getFailpoints(nodeId).setAction(name, Action.THROW);
       } else {

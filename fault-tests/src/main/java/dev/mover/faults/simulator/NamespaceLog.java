@@ -125,6 +125,9 @@ final class NamespaceLog {
       return result;
     }
     loop.recordEvent(name, operation, command);
+    if (command.getSeal().hasRemainder()) {
+      loop.recordEvent(name, "remainder stored", command.getCopy());
+    }
     if (!command.hasCopy()) {
       return result;
     }

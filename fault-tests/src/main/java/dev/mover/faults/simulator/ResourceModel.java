@@ -21,6 +21,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.Map;
+import java.util.HashMap;
+import dev.mover.protocol.ChangeRange;
 import java.util.TreeMap;
 
 /**
@@ -42,6 +45,7 @@ final class ResourceModel {
   private final List<Change> history = new ArrayList<>();
   private final Set<ByteString> appliedRequestIds = new HashSet<>();
   private final Set<Long> heldEpochs = new HashSet<>();
+  private final Map<Long, ChangeRange> remaindersBySuccessorEpoch = new HashMap<>();
   private Attributes attributes = Attributes.getDefaultInstance();
   private boolean purged;
   private boolean nameReleased;
@@ -76,6 +80,12 @@ final class ResourceModel {
   void checkEntry(NamespaceCommand command, CopyRecord record, CopyFiles files) {
     Copy copy = new Copy(record, files);
     copiesByEpoch.put(record.getId().getEpoch(), copy);
+    if (command.getSeal().hasRemainder()) {
+      remaindersBySuccessorEpoch.put(
+          record.getSuccessor().getEpoch(), command.getSeal().getRemainder());
+    } else if (command.hasRetire()) {
+      remaindersBySuccessorEpoch.remove(record.getSuccessor().getEpoch());
+    }
     if (command.hasCreate() && command.getFeatureLevel() > FeatureLevel.BASELINE) {
       attributes = attributes.toBuilder().setName(command.getCreate().getName()).build();
     } else if (command.hasPurge()) {
@@ -169,7 +179,7 @@ final class ResourceModel {
     if (getCopy(1).record().hasSpec() && !purged) {
       checkInvariant(
           !owner.hasState(CopyState.DELETED), "the owning copy was deleted", owner.record());
-      checkInvariant(isComplete(owner), "the owning copy lacks a committed write", owner.record());
+      checkInvariant(isComplete(owner) || isCompleteWithRemainder(owner), "the owning copy lacks a committed write", owner.record());
     }
   }
 
@@ -204,6 +214,21 @@ final class ResourceModel {
     return copy.record().getVersion() == history.size()
         && copy.files().getChanges().equals(history)
         && copy.record().getAttributes().equals(attributes);
+  }
+
+  /** Returns whether the verified copy and the Seal of its source together hold every write. */
+  private boolean isCompleteWithRemainder(Copy copy) {
+    ChangeRange remainder = remaindersBySuccessorEpoch.get(copy.record().getId().getEpoch());
+    List<Change> changes = copy.files().getChanges();
+    return remainder != null
+        && copy.hasState(CopyState.STAGING)
+        && !copy.record().getDigest().isEmpty()
+        && copy.record().getVersion() >= remainder.getBaseVersion()
+        && changes.equals(history.subList(0, changes.size()))
+        && remainder
+            .getChangesList()
+            .equals(history.subList((int) remainder.getBaseVersion(), history.size()))
+        && remainder.getAttributes().equals(attributes);
   }
 
   private Copy getCopy(long epoch) {

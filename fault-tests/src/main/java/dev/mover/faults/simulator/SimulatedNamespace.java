@@ -21,6 +21,10 @@ import dev.mover.protocol.plan.CurrentCopyCheck;
 import dev.mover.protocol.recovery.NamespaceReconciler;
 import java.time.Duration;
 import java.util.Optional;
+import dev.mover.protocol.ChangeRange;
+import dev.mover.protocol.namespace.Remainders;
+import java.util.List;
+import dev.mover.protocol.Route;
 import java.util.function.Consumer;
 
 /** A namespace's leader: the requests that it serves, and the steps that it takes by itself. */
@@ -61,7 +65,18 @@ final class SimulatedNamespace {
             .setFeatureLevel(cluster.getFeatureLevel());
     CopyFiles files = log.getFiles(request.getCopy());
     if (request.hasSeal()) {
-      command.getSealBuilder().setSourceDigest(files.getDigest()).setRequiresNoHold(true);
+      completeSeal(command.getSealBuilder(), log.getRecord(request.getCopy()), files);
+    } else if (Remainders.isLacking(log.getRecord(request.getCopy()), request.getActivate())) {
+      cluster.getLoop().recordEvent(name, "remainder fetched", request.getCopy());
+      NamespaceLog roundLog = log;
+      new SimulatedTransferRound(
+              cluster,
+              roundLog,
+              request.getCopy(),
+              /* appendOnly= */ true,
+              _ -> roundLog.proposeCommand(command.build(), respond))
+          .performNextAction();
+      return;
     } else if (request.hasReclaim()) {
       Optional<String> rejection = checkCurrentCopy(request);
       if (rejection.isPresent()) {
@@ -82,6 +97,46 @@ final class SimulatedNamespace {
           .addAllCurrentReports(files.inspectReplicas(InspectRequest.Depth.DIGEST));
     }
     log.proposeCommand(command.build(), respond);
+  }
+
+  /** A leader lacks the remainder after a restart, and omits one that is too large. */
+  private void completeSeal(NamespaceCommand.Seal.Builder seal, CopyRecord record, CopyFiles files) {
+    List<Change> changes = files.getChanges();
+    int baseVersion = (int) seal.getVersion();
+    seal.setSourceDigest(files.getDigest()).setRequiresNoHold(true);
+    if (!Copies.isPinnedBy(record, seal.getDestination().getEpoch())
+        || !Remainders.isAllowed(record, baseVersion)
+        || baseVersion >= changes.size()
+        || cluster.getNetwork().drawFault(0.3)) {
+      return;
+    }
+    CopyFiles base = new CopyFiles();
+    base.restoreSnapshot(changes.subList(0, baseVersion));
+    seal.setSourceDigest(base.getDigest())
+        .getRemainderBuilder()
+        .setBaseVersion(baseVersion)
+        .addAllChanges(changes.subList(baseVersion, changes.size()))
+        .setDigest(files.getDigest())
+        .setAttributes(record.getAttributes());
+    if (seal.getSourceDigest().equals(seal.getDigest())) {
+      sendRemainder(record.getId().getResourceId(), seal.getDestination(), seal.getRemainder());
+    }
+  }
+
+  private void sendRemainder(String resourceId, Route route, ChangeRange remainder) {
+    cluster
+        .getNetwork()
+        .sendRequest(
+            route.getNamespace(),
+            _ -> {
+              NamespaceLog destination = cluster.getNamespace(route.getNamespace()).getLog();
+              Remainders.createAppend(
+                      destination.getRecord(Copies.createId(resourceId, route.getEpoch())),
+                      remainder)
+                  .ifPresent(append -> destination.proposeCommand(append, _ -> {}));
+            },
+            _ -> {},
+            () -> {});
   }
 
   InspectResponse inspectCopy(CopyId id) {

@@ -14,6 +14,8 @@ import dev.mover.protocol.transfer.TransferRoundProcedure;
 import dev.mover.protocol.transfer.TransferRoundProcedure.Action;
 import java.util.List;
 import java.util.Optional;
+import dev.mover.protocol.ChangeRange;
+import dev.mover.protocol.namespace.Remainders;
 import java.util.function.Consumer;
 
 /** Performs the actions of one {@link TransferRoundProcedure} as the destination's leader. */
@@ -49,11 +51,12 @@ final class SimulatedTransferRound {
           fetchChanges(
               (int) baseVersion,
               includeReceipts,
+              /* isSnapshot= */ false,
               changes -> {
-                procedure.acceptChanges(injectSourceFault(changes), loop.getTimeNanos());
+                procedure.acceptChanges(changes, loop.getTimeNanos());
                 performNextAction();
               });
-      case Action.CopyInBulk _ -> fetchChanges(0, /* includeReceipts= */ false, this::copySnapshot);
+      case Action.CopyInBulk _ -> fetchChanges(0, /* includeReceipts= */ false, /* isSnapshot= */ true, this::copySnapshot);
       case Action.Propose(NamespaceCommand command) ->
           log.proposeCommand(
               command,
@@ -85,7 +88,7 @@ final class SimulatedTransferRound {
   }
 
   private void fetchChanges(
-      int baseVersion, boolean includeReceipts, Consumer<GetChangesResponse> onChanges) {
+      int baseVersion, boolean includeReceipts, boolean isSnapshot, Consumer<GetChangesResponse> onChanges) {
     Runnable failRound =
         () -> {
           procedure.acceptFailure(
@@ -94,14 +97,49 @@ final class SimulatedTransferRound {
         };
     network.<Optional<GetChangesResponse>>sendRequest(
         initialRecord.getPredecessor().getNamespace(),
-        reply -> reply.accept(readSource(baseVersion, includeReceipts)),
+        reply -> {
+          Optional<GetChangesResponse> changes = readSource(baseVersion, includeReceipts);
+          if (isSnapshot || changes.isEmpty()) {
+            reply.accept(changes);
+          } else {
+            serveChanges(baseVersion, changes.get(), reply);
+          }
+        },
         changes -> changes.ifPresentOrElse(onChanges, failRound),
         failRound);
   }
 
+  /** A sealed source has only its remainder, as after a restart of all its members. */
+  private void serveChanges(
+      int baseVersion, GetChangesResponse changes, Consumer<Optional<GetChangesResponse>> reply) {
+    NamespaceLog source = getSourceLog();
+    CopyRecord record = source.getRecord(Copies.getPredecessorId(initialRecord));
+    Optional<ChangeRange> remainder = source.getState().findRemainder(record.getId(), baseVersion);
+    GetChangesResponse response;
+    if (remainder.isPresent()) {
+      response = changes.toBuilder().setRange(remainder.get()).build();
+    } else if (record.hasSuccessor() && changes.getRange().getChangesCount() > 0) {
+      response = changes.toBuilder().clearRange().build();
+    } else {
+      response = injectSourceFault(changes);
+    }
+    Remainders.planExpiry(record, response)
+        .ifPresentOrElse(
+            expiry ->
+                source.proposeCommand(
+                    expiry,
+                    result ->
+                        reply.accept(
+                            Optional.of(response).filter(_ -> result.getRejection().isEmpty()))),
+            () -> reply.accept(Optional.of(response)));
+  }
+
+  private NamespaceLog getSourceLog() {
+    return cluster.getNamespace(initialRecord.getPredecessor().getNamespace()).getLog();
+  }
+
   private Optional<GetChangesResponse> readSource(int baseVersion, boolean includeReceipts) {
-    NamespaceLog source =
-        cluster.getNamespace(initialRecord.getPredecessor().getNamespace()).getLog();
+    NamespaceLog source = getSourceLog();
     CopyRecord record = source.getRecord(Copies.getPredecessorId(initialRecord));
     if (record.getPinEpoch() != id.getEpoch()) {
       return Optional.empty();

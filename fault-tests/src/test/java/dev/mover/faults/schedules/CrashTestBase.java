@@ -28,6 +28,8 @@ abstract class CrashTestBase extends ScheduleTestBase {
     CREATE,
     /** The move has not begun. */
     COPY,
+    /** The destination has caught up, and the source has later writes. */
+    REMAINDER,
     /** The destination has caught up, and a later write forces a pause. */
     PAUSE,
     /** The source is paused. */
@@ -97,7 +99,7 @@ abstract class CrashTestBase extends ScheduleTestBase {
         switch (phase) {
           case CREATE -> crashDuringCreate(crash);
           case COPY -> crashDuringCopy(resources, crash);
-          case PAUSE, CUTOVER, RESUME, FORWARD -> crashDuringCutover(phase, resources, crash);
+          case REMAINDER, PAUSE, CUTOVER, RESUME, FORWARD -> crashDuringCutover(phase, resources, crash);
           case CANCEL -> crashDuringCancel(resources, crash);
           case RECLAIM -> crashDuringReclaim(resources, crash);
           case PURGE -> crashDuringPurge(crash);
@@ -144,7 +146,9 @@ abstract class CrashTestBase extends ScheduleTestBase {
           "a write follows the last transfer round",
           () -> cluster.readCopy(resource, SOURCE, 1).getVersion() > copiedVersion);
     }
-    if (phase != Phase.PAUSE) {
+    if (phase == Phase.PAUSE) {
+      ParallelTasks.runAll(moves, moves.size(), ScriptedMove::forcePause);
+    } else if (phase != Phase.REMAINDER) {
       ParallelTasks.runAll(moves, moves.size(), ScriptedMove::pauseSource);
     }
     if (phase == Phase.RESUME) {

@@ -93,6 +93,13 @@ final class ScheduleCluster {
         faults.getMemberIds(namespace), resource.qualifyFailpoint(name), Action.BLOCK);
   }
 
+  @CanIgnoreReturnValue
+  Breakpoint failNamespace(String namespace, String name, TestResource resource)
+      throws IOException {
+    return armFailpoint(
+        faults.getMemberIds(namespace), resource.qualifyFailpoint(name), Action.THROW);
+  }
+
   /** Clears failpoints and link conditions, starts stopped nodes and waits until all are ready. */
   void healFaults() throws IOException {
     while (!breakpoints.isEmpty()) {

@@ -33,9 +33,15 @@ final class ScriptedMove {
    * transfer round, or the source is sealed without a pause.
    */
   void pauseSource() throws IOException {
+    forcePause();
     sincePauseRequest.start();
     advanceTo("after.Pause");
     cluster.assertCopyState(resource, ScheduleTestBase.SOURCE, 1, CopyState.PAUSED);
+  }
+
+  /** Keeps Seal from storing a remainder, so that a write after the transfer round rejects it. */
+  void forcePause() throws IOException {
+    cluster.failNamespace(ScheduleTestBase.SOURCE, "storage.prepareDestination", resource);
   }
 
   /** Lets the coordinator run until it blocks at {@code step}. */
@@ -59,6 +65,10 @@ final class ScriptedMove {
               == CopyState.ACTIVE;
         });
     assertThat(sincePauseRequest.elapsed()).isGreaterThanOrEqualTo(PAUSE_EXPIRY);
+  }
+
+  int readPauseCount() throws IOException {
+    return cluster.getApi(0).get("/moves/" + moveId).get("pauseCount").asInt();
   }
 
   void finishMove() throws IOException {

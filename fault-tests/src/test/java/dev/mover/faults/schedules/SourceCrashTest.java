@@ -12,6 +12,7 @@ class SourceCrashTest extends CrashTestBase {
     return Streams.concat(
         createLeaderTests(SOURCE, Phase.CREATE, "CREATE"),
         createLeaderTests(SOURCE, Phase.COPY, "WRITE", "PIN"),
+        createLeaderTests(SOURCE, Phase.REMAINDER, "SEAL"),
         createLeaderTests(SOURCE, Phase.PAUSE, "PAUSE"),
         createLeaderTests(SOURCE, Phase.CUTOVER, "SEAL", "RETIRE"),
         createLeaderTests(SOURCE, Phase.RESUME, "RESUME"),

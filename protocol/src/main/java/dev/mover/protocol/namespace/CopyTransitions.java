@@ -41,8 +41,8 @@ import java.util.Set;
  *
  * <p>Guards are checked when an entry is applied and read only the entry and the record, so a
  * command may be delayed, duplicated or reordered without limit. Seal is the commit point of a
- * move: it is ordered with every write, it requires the version that the destination holds, and
- * nothing undoes it.
+ * move: it is ordered with every write, it stores the changes that the destination lacks (see
+ * {@link Remainders}), and nothing undoes it.
  */
 final class CopyTransitions {
   private static final long MAX_ATTACH_COUNT_PER_EPOCH = 1L << 24;
@@ -57,7 +57,8 @@ final class CopyTransitions {
     return switch (command.getOperationCase()) {
       case CREATE -> applyCreate(dropUnsupportedFields(command));
       case WRITE -> applyWrite(command.getWrite());
-      case PIN -> applyPin(command.getPin().getMoveEpoch());
+      case PIN -> applyPin(command);
+      case EXPIRE_CHANGES -> applyExpireChanges(command.getExpireChanges().getMoveEpoch());
       case STAGE -> applyStage(dropUnsupportedFields(command).getStage());
       case RESTAGE -> applyRestage(command.getRestage().getSourceVersion());
       case VERIFY -> applyVerify(command.getVerify());
@@ -145,12 +146,25 @@ final class CopyTransitions {
         next);
   }
 
-  private CommandResult applyPin(long moveEpoch) {
+  private CommandResult applyPin(NamespaceCommand command) {
+    long moveEpoch = command.getPin().getMoveEpoch();
+    CopyRecord.Builder next = copy.toBuilder().setPinEpoch(moveEpoch);
+    if (command.getFeatureLevel() >= FeatureLevel.RELEASE_0_4
+        && command.getPin().getAllowsRemainder()) {
+      next.setMinimumRemainderVersion(0);
+    }
     boolean isNewMove = moveEpoch > Math.max(copy.getAbortedEpoch(), copy.getId().getEpoch());
     return applyIf(
         hasState(ACTIVE) && copy.getPinEpoch() == 0 && isNewMove,
         "Pin needs an ACTIVE, unpinned copy and a move that is not aborted",
-        copy.toBuilder().setPinEpoch(moveEpoch));
+        next);
+  }
+
+  private CommandResult applyExpireChanges(long moveEpoch) {
+    return applyIf(
+        Copies.isPinnedBy(copy, moveEpoch) && copy.hasMinimumRemainderVersion(),
+        "ExpireChanges needs an unsealed copy whose move allows a remainder",
+        copy.toBuilder().setMinimumRemainderVersion(copy.getVersion()));
   }
 
   private CommandResult applyStage(NamespaceCommand.Stage stage) {
@@ -163,7 +177,10 @@ final class CopyTransitions {
         hasState(ABSENT), "Stage needs a copy with no record", setName(next, stage.getName()));
   }
 
-  /** A source that is ahead of the copy cannot be sealed for it, so no Activate is outstanding. */
+  /**
+   * The source is ahead of the copy, and allows no remainder from below {@code sourceVersion}. So it
+   * cannot be sealed for the copy, and no Activate is outstanding.
+   */
   private CommandResult applyRestage(long sourceVersion) {
     return applyIf(
         hasState(STAGING)
@@ -214,8 +231,15 @@ final class CopyTransitions {
   }
 
   private CommandResult applySeal(NamespaceCommand.Seal seal) {
+    ChangeRange remainder = seal.getRemainder();
+    boolean reachesVersion =
+        seal.hasRemainder()
+            ? Remainders.isAllowed(copy, seal.getVersion())
+                && remainder.getBaseVersion() == seal.getVersion()
+                && Remainders.getEndVersion(remainder) == copy.getVersion()
+            : seal.getVersion() == copy.getVersion();
     boolean matchesDestination =
-        copy.getVersion() == seal.getVersion()
+        reachesVersion
             && !seal.getDigest().isEmpty()
             && seal.getDigest().equals(seal.getSourceDigest());
     boolean isHeld = seal.getRequiresNoHold() && copy.getUnconfirmedMoveEpoch() != 0;
@@ -226,7 +250,7 @@ final class CopyTransitions {
             : "Seal needs a copy pinned by its move, with the destination's version and digest",
         enterState(SEALED)
             .setSuccessor(seal.getDestination())
-            .setDigest(seal.getDigest())
+            .setDigest(seal.hasRemainder() ? remainder.getDigest() : seal.getDigest())
             .clearUnconfirmedMoveEpoch());
   }
 
@@ -318,7 +342,7 @@ final class CopyTransitions {
     return applyIf(
         hasState(SEALED) && Copies.isSealedFor(copy, retire.getMoveEpoch()),
         "Retire needs a copy that is SEALED for its move",
-        enterState(RETIRED).clearPinEpoch().setRetiredAtMillis(timeMillis));
+        releasePin(RETIRED).setRetiredAtMillis(timeMillis));
   }
 
   /**
@@ -328,8 +352,7 @@ final class CopyTransitions {
   private CommandResult applySupersede(NamespaceCommand command) {
     Route successor = command.getSupersede().getSuccessor();
     CopyRecord.Builder next =
-        enterState(RETIRED)
-            .clearPinEpoch()
+        releasePin(RETIRED)
             .clearUnconfirmedMoveEpoch()
             .setRetiredAtMillis(hasState(STAGING) ? 0 : command.getTimeMillis());
     return applyIf(
@@ -343,7 +366,7 @@ final class CopyTransitions {
   private CommandResult applyAbort(NamespaceCommand.Abort abort) {
     long moveEpoch = abort.getMoveEpoch();
     boolean holdsPin = Copies.isCurrent(copy) && copy.getPinEpoch() == moveEpoch;
-    CopyRecord.Builder next = holdsPin ? enterState(ACTIVE).clearPinEpoch() : copy.toBuilder();
+    CopyRecord.Builder next = holdsPin ? releasePin(ACTIVE) : copy.toBuilder();
     boolean isUnconfirmed =
         !abort.getLacksDestination()
             && copy.getUnconfirmedMoveEpoch() != 0
@@ -457,6 +480,10 @@ final class CopyTransitions {
 
   private CopyRecord.Builder enterState(CopyState state) {
     return copy.toBuilder().setState(state).clearHistoryNumber();
+  }
+
+  private CopyRecord.Builder releasePin(CopyState state) {
+    return enterState(state).clearPinEpoch().clearMinimumRemainderVersion();
   }
 
   private CopyRecord.Builder advanceTo(ChangeRange range) {

@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import dev.mover.protocol.ChangeRange;
 import java.util.stream.Stream;
 
 /**
@@ -33,6 +34,7 @@ public final class NamespaceStateMachine {
       new ConcurrentSkipListMap<>(Copies.ID_ORDER);
   private final Map<CopyId, ReceiptLog> receiptLogs = new ConcurrentHashMap<>();
   private final Map<ResourceKind, AtomicLong> receiptBytesByKind = new ConcurrentHashMap<>();
+  private final Map<CopyId, ChangeRange> remainders = new ConcurrentHashMap<>();
   private final BackupState backup = new BackupState();
   private final AtomicLong unnamedCopyCount = new AtomicLong();
   private volatile SealCheck sealCheck = SealCheck.getDefaultInstance();
@@ -45,6 +47,9 @@ public final class NamespaceStateMachine {
       state.putRecord(copy.getRecord());
       if (copy.hasReceipts()) {
         state.putReceipts(copy.getRecord(), copy.getReceipts());
+      }
+      if (copy.hasRemainder()) {
+        state.remainders.put(copy.getRecord().getId(), copy.getRemainder());
       }
     }
     return state;
@@ -67,6 +72,11 @@ public final class NamespaceStateMachine {
     if (result.getRejection().isEmpty()) {
       // Receipts first: a reader that sees a version must find the receipts up to it.
       updateReceipts(command, result.getRecord());
+      if (command.getSeal().hasRemainder()) {
+        remainders.put(copy.getId(), command.getSeal().getRemainder());
+      } else if (command.hasRetire() || command.hasSupersede()) {
+        remainders.remove(copy.getId());
+      }
       putRecord(result.getRecord());
     }
     return result;
@@ -141,6 +151,12 @@ public final class NamespaceStateMachine {
         : new ReceiptLog(ReceiptHistory.newBuilder().setEvictedVersion(Long.MAX_VALUE).build());
   }
 
+  /** Returns the changes after {@code baseVersion} that the Seal of a SEALED copy has stored. */
+  public Optional<ChangeRange> findRemainder(CopyId id, long baseVersion) {
+    return Optional.ofNullable(remainders.get(id))
+        .flatMap(remainder -> Remainders.selectChanges(remainder, baseVersion));
+  }
+
   /** Evicts the receipts that existed at the previous call. Members may do so independently. */
   public void evictOldReceipts() {
     receiptLogs.values().forEach(ReceiptLog::evictOldReceipts);
@@ -181,11 +197,15 @@ public final class NamespaceStateMachine {
     List<Supplier<CopyCheckpoint>> copies = new ArrayList<>();
     for (CopyRecord record : records.values()) {
       ReceiptLog receipts = receiptLogs.get(record.getId());
+      ChangeRange remainder = remainders.get(record.getId());
       copies.add(
           () -> {
             CopyCheckpoint.Builder copy = CopyCheckpoint.newBuilder().setRecord(record);
             if (receipts != null) {
               copy.setReceipts(receipts.getHistory(record.getVersion()));
+            }
+            if (remainder != null) {
+              copy.setRemainder(remainder);
             }
             return copy.build();
           });

@@ -183,7 +183,9 @@ final class MovePlanner {
     }
     List<Step> steps = new ArrayList<>();
     if (!Copies.isPinnedBy(view.source(), epoch)) {
-      steps.add(source.createStep(command -> command.setPin(Pin.newBuilder().setMoveEpoch(epoch))));
+      Pin.Builder pin =
+          Pin.newBuilder().setMoveEpoch(epoch).setAllowsRemainder(view.allowsRemainder());
+      steps.add(source.createStep(command -> command.setPin(pin)));
     }
     if (view.destination().getState() == CopyState.ABSENT) {
       steps.add(createStage(move.getSource()));
@@ -200,7 +202,7 @@ final class MovePlanner {
           new Step.TransferRound(
               destination.namespace(),
               destination.id(),
-              move.getHold() ? 0 : view.gateTimeoutMillis());
+              move.getHold() || view.source().hasMinimumRemainderVersion() ? 0 : view.gateTimeoutMillis());
       // Every round fails if another coordinator crashed after Abort, and only the source shows it.
       return new Plan.Run(
           view.transferFailed() ? List.of(round, source.createRead()) : List.of(round));
@@ -210,7 +212,7 @@ final class MovePlanner {
           ? new Plan.Wait("waiting for `move release`")
           : Plan.runStep(createStateUpdate(MoveRecord.State.HELD));
     }
-    // Seal checks the version, so it is tried without a pause unless a later write is known.
+    // A later write is known only if a Seal could not store it as its remainder.
     if (view.source().getVersion() <= view.destination().getVersion()) {
       return planSeal();
     }

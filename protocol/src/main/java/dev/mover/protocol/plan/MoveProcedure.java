@@ -24,6 +24,7 @@ public final class MoveProcedure {
   private static final int MAX_APPENDS_PER_PAUSE = 3;
 
   private final MovePolicy policy;
+  private final boolean allowsRemainder;
   private final MoveProgress.Builder progress;
   private MoveRecord move;
   private CopyRecord source = CopyRecord.getDefaultInstance();
@@ -48,7 +49,9 @@ public final class MoveProcedure {
 
   private long lastTransferredBytes;
 
-  public MoveProcedure(MoveRecord move, MovePolicy policy, long nowMillis) {
+  /** {@code allowsRemainder} needs a destination at feature level 4. */
+  public MoveProcedure(MoveRecord move, MovePolicy policy, boolean allowsRemainder, long nowMillis) {
+    this.allowsRemainder = allowsRemainder;
     this.move = move;
     this.policy = policy;
     this.progress = MoveProgress.newBuilder().setStartedAtMillis(nowMillis);
@@ -65,6 +68,7 @@ public final class MoveProcedure {
             caughtUp,
             transferFailed,
             getPauseBudgetMillis(nowMillis),
+            allowsRemainder,
             policy.getPauseBudgetMillis(0),
             abortReason,
             permanentFailure,

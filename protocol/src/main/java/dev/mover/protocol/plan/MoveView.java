@@ -12,6 +12,7 @@ import dev.mover.protocol.MoveRecord;
  * @param caughtUp the latest round of the transfer left a remainder that fits a pause
  * @param transferFailed the latest round of the transfer failed
  * @param pauseBudgetMillis the time left to append the remainder, if the source is PAUSED
+ * @param allowsRemainder the destination understands a Seal with a remainder
  * @param gateTimeoutMillis the limit of a pause in the memory of the source's leader
  * @param abortReason why this coordinator gives the move up, or empty
  * @param permanentFailure another attempt would fail for the same {@code abortReason}
@@ -23,6 +24,7 @@ record MoveView(
     boolean caughtUp,
     boolean transferFailed,
     long pauseBudgetMillis,
+    boolean allowsRemainder,
     long gateTimeoutMillis,
     String abortReason,
     boolean permanentFailure,

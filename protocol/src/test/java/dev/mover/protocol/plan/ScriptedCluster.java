@@ -108,7 +108,7 @@ final class ScriptedCluster {
   }
 
   MoveProcedure createProcedure(MoveRecord move) {
-    return new MoveProcedure(move, MOVE_POLICY, nowMillis);
+    return new MoveProcedure(move, MOVE_POLICY, /* allowsRemainder= */ true, nowMillis);
   }
 
   /** Runs at most {@code planCount} plans, and returns the names of their steps. */

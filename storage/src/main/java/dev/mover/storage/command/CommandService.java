@@ -34,6 +34,13 @@ import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import dev.mover.storage.transfer.SealService;
+import dev.mover.storage.transfer.RemainderService;
+import java.util.concurrent.CompletableFuture;
+import dev.mover.runtime.concurrent.WorkerThreads;
+import java.util.Map;
+import java.util.HashMap;
+import com.google.common.collect.Streams;
 import java.util.Optional;
 
 /** Proposes the commands of coordinators and gateways, adding what only the leader can know. */
@@ -44,13 +51,18 @@ public final class CommandService {
   private final ReportCollector inspections;
   private final ReclaimService reclaims;
   private final RetentionTimers retentionTimers;
+  private final SealService seals;
+  private final RemainderService remainders;
 
   public CommandService(
       NamespaceGroup group,
       NamespaceState state,
       ReportCollector inspections,
       NamespaceLocator namespaces,
-      RetentionTimers retentionTimers) {
+      RetentionTimers retentionTimers,
+      RemainderService remainders) {
+    this.remainders = remainders;
+    this.seals = new SealService(group, state.getReplicas(), namespaces);
     this.retentionTimers = retentionTimers;
     this.reclaims = new ReclaimService(group, inspections, namespaces);
     this.group = group;
@@ -59,13 +71,13 @@ public final class CommandService {
     this.inspections = inspections;
   }
 
-  public CommandResult handleCommand(NamespaceCommand request) throws IOException {
+  public CommandResult handleCommand(NamespaceCommand request) throws IOException, InterruptedException {
     CopyId id = request.getCopy();
     NamespaceCommand.Builder command = prepareCommand(request);
     switch (request.getOperationCase()) {
       case CREATE -> checkSpec(request.getCreate().getSpec());
       case PIN, STAGE, SEAL, ACTIVATE, RETIRE -> {
-        return proposeMoveSteps(List.of(completeMoveStep(command))).getFirst();
+        return seals.isBusySeal(command) ? seals.sealBusyCopy(command) : proposeMoveSteps(List.of(completeMoveStep(command))).getFirst();
       }
 
       case RECLAIM -> {
@@ -93,6 +105,7 @@ public final class CommandService {
       }
       case WRITE,
           RESTAGE,
+          EXPIRE_CHANGES,
           VERIFY,
           APPEND,
           FAST_FORWARD,
@@ -105,16 +118,24 @@ public final class CommandService {
     return group.propose(command);
   }
 
-  public ExecuteBatchResponse handleBatch(ExecuteBatchRequest batch) throws IOException {
+  public ExecuteBatchResponse handleBatch(ExecuteBatchRequest batch) throws IOException, InterruptedException {
     group.checkLeader();
     ExecuteBatchResponse.Builder response = ExecuteBatchResponse.newBuilder();
     List<NamespaceCommand.Builder> commands = new ArrayList<>();
     List<ExecuteBatchResponse.Outcome.Builder> outcomes = new ArrayList<>();
+    Map<Integer, CompletableFuture<ExecuteBatchResponse.Outcome>> busySeals = new HashMap<>();
     for (NamespaceCommand request : batch.getCommandsList()) {
       ExecuteBatchResponse.Outcome.Builder outcome = response.addOutcomesBuilder();
       try {
-        commands.add(completeMoveStep(prepareCommand(request)));
-        outcomes.add(outcome);
+        NamespaceCommand.Builder command = prepareCommand(request);
+        if (seals.isBusySeal(command)) {
+          busySeals.put(
+              response.getOutcomesCount() - 1,
+              CompletableFuture.supplyAsync(() -> sealBusyCopy(command), WorkerThreads::startTask));
+        } else {
+          commands.add(completeMoveStep(command));
+          outcomes.add(outcome);
+        }
       } catch (IOException e) {
         outcome.setFailure(String.valueOf(e.getMessage()));
       }
@@ -123,7 +144,18 @@ public final class CommandService {
     for (int index = 0; index < results.size(); index++) {
       outcomes.get(index).setResult(results.get(index));
     }
+    busySeals.forEach((index, outcome) -> response.setOutcomes(index, outcome.join()));
     return response.build();
+  }
+
+  /** Runs beside the rest of its batch, so that the writers wait for no other copy. */
+  private ExecuteBatchResponse.Outcome sealBusyCopy(NamespaceCommand.Builder command) {
+    ExecuteBatchResponse.Outcome.Builder outcome = ExecuteBatchResponse.Outcome.newBuilder();
+    try {
+      return outcome.setResult(seals.sealBusyCopy(command)).build();
+    } catch (IOException e) {
+      return outcome.setFailure(String.valueOf(e.getMessage())).build();
+    }
   }
 
   private NamespaceCommand.Builder prepareCommand(NamespaceCommand request) throws IOException {
@@ -141,14 +173,13 @@ public final class CommandService {
   /** Accepts the commands of a move that needs no pause. */
   @CanIgnoreReturnValue
   private NamespaceCommand.Builder completeMoveStep(NamespaceCommand.Builder command)
-      throws IOException {
+      throws IOException, InterruptedException {
     if (command.hasStage()) {
       checkSpec(command.getStage().getSpec());
     } else if (command.hasSeal()) {
-      command
-          .getSealBuilder()
-          .setSourceDigest(findDigest(command.getCopy(), command.getSeal().getVersion()))
-          .setRequiresNoHold(true);
+      seals.completeSeal(command);
+    } else if (command.hasActivate()) {
+      remainders.prepareActivation(command);
     } else if (!Copies.isBatchable(command)) {
       checkValid(false, "a batch cannot include " + command.getOperationCase());
     }
@@ -200,10 +231,20 @@ public final class CommandService {
       }
     }
     try {
-      return group.proposeAll(commands);
+      return Streams.zip(
+              commands.stream(), group.proposeAll(commands).stream(), CommandService::acceptRepetition)
+          .toList();
     } finally {
       activatedReplicas.forEach(replica -> replica.setPendingActivation(null));
     }
+  }
+
+  /** The source's leader usually precedes the coordinator, whose move may stay in its batch. */
+  private static CommandResult acceptRepetition(
+      NamespaceCommand.Builder command, CommandResult result) {
+    return command.hasActivate() && Copies.wasActivated(result.getRecord())
+        ? result.toBuilder().clearRejection().build()
+        : result;
   }
 
   /** The coordinator repeats a rejected Recover, while the members repair their replicas. */
@@ -274,20 +315,6 @@ public final class CommandService {
   private InspectResponse inspectCopy(CopyId id) throws IOException {
     return inspections.inspectCopy(
         InspectRequest.newBuilder().setCopy(id).setDepth(InspectRequest.Depth.DIGEST).build());
-  }
-
-  /**
-   * Returns the digest of the current copy at {@code version}, or nothing if it has another
-   * version.
-   */
-  private ByteString findDigest(CopyId id, long version) throws IOException {
-    Optional<Replica> replica =
-        replicas.findReplica(id).filter(candidate -> Copies.isCurrent(candidate.getRecord()));
-    if (replica.isEmpty()) {
-      return ByteString.EMPTY;
-    }
-    VersionedDigest state = replica.get().readDigest();
-    return state.version() == version ? state.digest().toBytes() : ByteString.EMPTY;
   }
 
   private static void checkSpec(ResourceSpec spec) throws RpcException {

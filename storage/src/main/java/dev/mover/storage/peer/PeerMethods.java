@@ -33,6 +33,8 @@ public final class PeerMethods {
   public static final RpcMethod<GetChangesRequest, GetChangesResponse> GET_CHANGES =
       new RpcMethod<>(
           "storage.getChanges", GetChangesRequest.parser(), GetChangesResponse.parser());
+  public static final RpcMethod<AppendRemainderRequest, AppendRemainderResponse> APPEND_REMAINDER =
+      new RpcMethod<>("storage.appendRemainder", AppendRemainderRequest.parser(), AppendRemainderResponse.parser()).toMultiplexed();
   public static final RpcMethod<GetChangesBatch, GetChangesBatchResponse> GET_CHANGES_BATCH =
       new RpcMethod<>(
           "storage.getChangesBatch", GetChangesBatch.parser(), GetChangesBatchResponse.parser());

@@ -29,6 +29,10 @@ public final class StepDispatcher {
 
   private final RpcServer server;
   private final HandlerPool commitPool = new HandlerPool(COMMIT_LIMITS);
+
+  /** A Seal or an Activate waits for these calls, in either direction between two namespaces. */
+  private final HandlerPool remainderPool = new HandlerPool(COMMIT_LIMITS);
+
   private final HandlerPool transferPool = new HandlerPool(BULK_LIMITS);
   private final HandlerPool inspectionPool = HandlerPool.createVirtualPool(SWEEP_LIMITS);
 
@@ -66,6 +70,15 @@ public final class StepDispatcher {
         StorageMethods.TRANSFER_BATCH,
         _ -> transferPool,
         batch -> batch.getCopiesCount() == 0 ? "" : batch.getCopies(0).getResourceId(),
+        handler);
+  }
+
+  public void registerAppendRemainder(
+      RpcServer.Handler<AppendRemainderRequest, AppendRemainderResponse> handler) {
+    server.registerPooled(
+        PeerMethods.APPEND_REMAINDER,
+        _ -> remainderPool,
+        request -> request.getCopy().getResourceId(),
         handler);
   }
 

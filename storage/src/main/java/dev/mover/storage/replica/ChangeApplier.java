@@ -61,7 +61,7 @@ final class ChangeApplier {
   /** Buffers {@code changes}. Must precede the publication of the record that includes them. */
   void addChanges(List<Change> changes) {
     for (Change change : changes) {
-      pendingChanges.addEntry(new ChangeBuffer.Entry(change, null));
+      pendingChanges.addEntry(new ChangeBuffer.Entry(change, null, null));
     }
   }
 
@@ -219,6 +219,7 @@ final class ChangeApplier {
   /** Returns the store's new version. The caller has checked the disk space. */
   @CanIgnoreReturnValue
   private long applyChange(CopyStore store, Change change) throws ReplicaUnavailableException {
+    VersionedDigest base = store.getVersionedDigest();
     try {
       if (!change.getBody().isEmpty()) {
         Failpoints.reach("storage.applyContent", getRecord().getId().getResourceId());
@@ -234,7 +235,7 @@ final class ChangeApplier {
       // Only a restore carries payloads to another namespace.
       journal.clear();
     } else if (getRecord().getPinEpoch() != 0) {
-      journal.addEntry(new ChangeBuffer.Entry(change, result.digest()));
+      journal.addEntry(new ChangeBuffer.Entry(change, base.digest(), result.digest()));
       journal.dropExcess();
     }
     return result.version();

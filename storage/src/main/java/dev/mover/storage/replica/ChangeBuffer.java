@@ -17,8 +17,8 @@ public final class ChangeBuffer {
   private static final long MAX_BYTES = 64L << 20;
   private static final long GUARANTEED_BYTES = 64L << 10;
 
-  /** A change, and the digest after it if that is known. */
-  public record Entry(Change change, @Nullable Digest digest) {
+  /** A change, and the digests before and after it if they are known. */
+  public record Entry(Change change, @Nullable Digest baseDigest, @Nullable Digest digest) {
     long getVersion() {
       return change.getReceipt().getVersion();
     }

@@ -39,6 +39,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
+import dev.mover.protocol.namespace.Remainders;
+import dev.mover.protocol.NamespaceCommand;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -151,10 +153,24 @@ public final class ChangeFeed {
           RpcException.Status.INVALID,
           "the source is not pinned by epoch " + request.getMoveEpoch());
     }
+    Optional<ChangeRange> remainder =
+        state.getRecords().findRemainder(record.getId(), request.getBaseVersion());
+    if (remainder.isPresent() && !request.getIncludeReceipts()) {
+      return GetChangesResponse.newBuilder()
+          .setVersion(Remainders.getEndVersion(remainder.get()))
+          .setRange(remainder.get())
+          .build();
+    }
     if (request.getWriterLimitBytesPerSecond() > 0) {
       throttle.setLimit(request.getCopy(), request.getWriterLimitBytesPerSecond());
     }
-    return readWithinLimit(request, replica);
+    GetChangesResponse changes = readWithinLimit(request, replica);
+    Optional<NamespaceCommand> expiry =
+        request.getBaseVersion() < 0 ? Optional.empty() : Remainders.planExpiry(record, changes);
+    if (expiry.isPresent() && !group.propose(expiry.get().toBuilder()).getRejection().isEmpty()) {
+      throw new RpcException(RpcException.Status.INVALID, "the move was sealed or aborted");
+    }
+    return changes;
   }
 
   /** The wait for bandwidth precedes the closing of the gate, so writers never share it. */

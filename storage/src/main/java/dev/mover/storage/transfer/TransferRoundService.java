@@ -19,6 +19,7 @@ import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import dev.mover.storage.peer.BandwidthLimit;
 import java.util.Map;
 
 /** Serves a coordinator's requests for transfer rounds on the destination's leader. */
@@ -118,6 +119,12 @@ public final class TransferRoundService {
                       outcomes.getOrDefault(id, TransferRoundResponse.getDefaultInstance())));
     }
     return response.build();
+  }
+
+  /** Returns the limit of the latest round of {@code id}, or none. */
+  public BandwidthLimit getBandwidthLimit(CopyId id) {
+    InboundMove move = moves.getIfPresent(id);
+    return move == null ? BandwidthLimit.getDefaultInstance() : move.getBandwidthLimit();
   }
 
   private InboundMove updateMove(CopyRecord record, TransferRoundRequest request) {

@@ -72,7 +72,7 @@ final class ChangeBufferTest {
   private static void addChanges(
       ChangeBuffer target, long firstVersion, long lastVersion, ByteString body) {
     for (long version = firstVersion; version <= lastVersion; version++) {
-      target.addEntry(new ChangeBuffer.Entry(createChange(version, body), null));
+      target.addEntry(new ChangeBuffer.Entry(createChange(version, body), null, null));
     }
   }
 

@@ -22,7 +22,6 @@ final class NamespaceLog {
   private final Network network;
   private final Checker checker;
   private final Map<CopyId, CopyFiles> filesByCopy = new HashMap<>();
-  private final Map<CopyId, NamespaceCommand> forwardedWrites = new HashMap<>();
   private NamespaceStateMachine state = new NamespaceStateMachine();
   private int term;
   private int rebuildCount;
@@ -62,7 +61,6 @@ final class NamespaceLog {
   NamespaceLog createCopy() {
     NamespaceLog copy = new NamespaceLog(name, loop, network, checker);
     copy.state = copyState();
-    copy.forwardedWrites.putAll(forwardedWrites);
     filesByCopy.forEach((id, files) -> copy.filesByCopy.put(id, files.createCopy()));
     return copy;
   }
@@ -74,10 +72,6 @@ final class NamespaceLog {
     NamespaceLog rebuilt = survivor.createCopy();
     rebuilt.rebuildCount = rebuildCount + 1;
     return rebuilt;
-  }
-
-  boolean logForwardedWrite(NamespaceCommand write) {
-    return forwardedWrites.putIfAbsent(write.getCopy(), write) == null;
   }
 
   boolean isLost() {
@@ -147,13 +141,6 @@ final class NamespaceLog {
     }
     files.applyChanges(Copies.getChanges(command));
     checker.checkEntry(command, result.getRecord(), files);
-    InvariantViolation.checkInvariant(
-        !command.hasDiscard() || !forwardedWrites.containsKey(command.getCopy()),
-        "Discard deleted an acknowledged write that no log had lost",
-        command);
-    if (command.hasActivate() && forwardedWrites.containsKey(command.getCopy())) {
-      applyCommand(forwardedWrites.remove(command.getCopy()));
-    }
     return result;
   }
 }

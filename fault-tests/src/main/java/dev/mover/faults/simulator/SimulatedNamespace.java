@@ -168,11 +168,6 @@ final class SimulatedNamespace {
     }
     CopyRecord record = log.getRecord(request.getCredential().getCopy());
     ReceiptLog receipts = log.getState().getReceipts(record.getId());
-    if (record.getState() == CopyState.SEALED
-        && cluster.getChecker() instanceof RecoveryChecker checker
-        && forwardWrite(record, receipts, request, checker, respond)) {
-      return;
-    }
     switch (Admission.checkWrite(record, receipts, request, clock.getTimeMillis())) {
       case Admission.Refused(AccessResponse.Status status) ->
           respond.accept(createResponse(status, record, ByteString.EMPTY));
@@ -192,33 +187,6 @@ final class SimulatedNamespace {
                           result.getRecord(),
                           attributes.toByteString())));
     }
-  }
-
-  /**
-   * The design without a pause, in its mildest schedule: Seal has already committed. The source
-   * validates one write, which the destination logs while STAGING and applies at Activate.
-   */
-  private boolean forwardWrite(
-      CopyRecord sealed,
-      ReceiptLog receipts,
-      WriteRequest request,
-      RecoveryChecker checker,
-      Consumer<AccessResponse> respond) {
-    CopyRecord base = sealed.toBuilder().setState(CopyState.ACTIVE).clearSuccessor().build();
-    NamespaceLog destination = cluster.getNamespace(sealed.getSuccessor().getNamespace()).getLog();
-    CopyId id = Copies.createActivation(sealed).getCopy();
-    CopyRecord staged = destination.getRecord(id);
-    if (!(Admission.checkWrite(base, receipts, request, clock.getTimeMillis())
-            instanceof Admission.Accepted(Attributes attributes))
-        || !Copies.isVerified(staged)
-        || staged.getVersion() != sealed.getVersion()
-        || !destination.logForwardedWrite(createWrite(staged, request, attributes))) {
-      return false;
-    }
-    cluster.getLoop().recordEvent(name, "write forwarded", request);
-    checker.checkAcknowledged(id.getResourceId(), request);
-    respond.accept(createResponse(AccessResponse.Status.OK, base, attributes.toByteString()));
-    return true;
   }
 
   /** Ends every pause. It is called at random times, which covers every clock rate. */

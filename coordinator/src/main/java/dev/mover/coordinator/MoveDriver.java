@@ -50,7 +50,12 @@ final class MoveDriver {
     this.move = move;
     this.executor = executor;
     this.observer = observer;
-    this.procedure = new MoveProcedure(move, policy, executor.isUpgraded(move.getDestination().getNamespace()), startedAtMillis);
+    this.procedure =
+        new MoveProcedure(
+            move,
+            policy,
+            executor.isUpgraded(move.getDestination().getNamespace()),
+            startedAtMillis);
   }
 
   void logStart() {

@@ -105,7 +105,7 @@ final class StepExecutor {
     return switch (step) {
       case Step.Execute execute -> execute.command().getCopy().getResourceId();
       case Step.ReadCopy(_, CopyId copy) -> copy.getResourceId();
-      case Step.TransferRound(_, CopyId copy, _) -> copy.getResourceId();
+      case Step.TransferRound(_, CopyId copy) -> copy.getResourceId();
       case Step.AppendRemainder(_, CopyId copy, _) -> copy.getResourceId();
       case Step.Inspect(_, CopyId copy) -> copy.getResourceId();
       case Step.UpdateDirectory _ -> "";
@@ -121,10 +121,10 @@ final class StepExecutor {
         CopyRecord record = storage.readCopies(namespace, List.of(copy)).getFirst();
         yield new Reply.CopyReply(CommandResult.newBuilder().setRecord(record).build());
       }
-      case Step.TransferRound(String namespace, CopyId copy, long gateTimeoutMillis) ->
+      case Step.TransferRound(String namespace, CopyId copy) ->
           sendRound(
               namespace,
-              roundDefaults.get().toBuilder().setCopy(copy).setGateTimeoutMillis(gateTimeoutMillis),
+              roundDefaults.get().toBuilder().setCopy(copy),
               StorageClient.FAILOVER_TIMEOUT);
       case Step.AppendRemainder(String namespace, CopyId copy, long timeoutMillis) ->
           sendRound(
@@ -150,11 +150,11 @@ final class StepExecutor {
       throws IOException {
     return switch (steps.getFirst()) {
       case Step.Execute(String namespace, _) -> sendCommands(namespace, steps);
-      case Step.TransferRound(String namespace, _, long gateTimeoutMillis) -> {
+      case Step.TransferRound(String namespace, _) -> {
         TransferBatchRequest request =
             TransferBatchRequest.newBuilder()
                 .addAllCopies(Lists.transform(steps, step -> ((Step.TransferRound) step).copy()))
-                .setRound(roundDefaults.get().toBuilder().setGateTimeoutMillis(gateTimeoutMillis))
+                .setRound(roundDefaults.get())
                 .build();
         yield Lists.transform(
             storage

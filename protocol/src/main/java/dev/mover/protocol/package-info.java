@@ -29,8 +29,9 @@
  *       copy again from the facts in the other logs.
  *   <dt>An acknowledged write survives a move
  *   <dd>Each write raises the version, in the same log as Seal. Seal needs the destination's
- *       verified version and digest to equal the source's. Discard follows only Abort, and the
- *       source records at most one of Abort and Seal for an epoch.
+ *       verified version and digest to be the source's, and stores any later changes until Retire.
+ *       Activate needs the sealed version and digest. Discard follows only Abort, and the source
+ *       records at most one of Abort and Seal for an epoch.
  *   <dt>Reads never return to an older value
  *   <dd>Only an ACTIVE or PAUSED copy serves reads, and a destination starts at the version at
  *       which its source was sealed. A stale route leads to a sealed record, which names its

@@ -69,6 +69,7 @@ import dev.mover.storage.transfer.BatchRestoreService;
 import dev.mover.storage.transfer.ChangeFeed;
 import dev.mover.storage.transfer.DelayProbes;
 import dev.mover.storage.transfer.RelayService;
+import dev.mover.storage.transfer.RemainderService;
 import dev.mover.storage.transfer.RepairHandover;
 import dev.mover.storage.transfer.ReplicaRepairer;
 import dev.mover.storage.transfer.RestoreService;
@@ -81,8 +82,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import dev.mover.storage.transfer.SealService;
-import dev.mover.storage.transfer.RemainderService;
 import java.util.function.Consumer;
 
 /**

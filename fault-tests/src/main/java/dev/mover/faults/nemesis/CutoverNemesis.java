@@ -29,9 +29,9 @@ import java.util.function.Predicate;
  * Stalls the cutovers of one resource by blocking every coordinator at that resource's failpoints.
  * It runs beside the {@link Nemesis} of each group.
  *
- * <p>Each round delays Seal until after a write and denies it a remainder, which forces a Pause. Some
- * rounds then stall until the source ends the pause, and some until the destination is activated
- * without a coordinator. The blocked steps are sent late.
+ * <p>Each round delays Seal until after a write and denies it a remainder, which forces a Pause.
+ * Some rounds then stall until the source ends the pause, and some until the destination is
+ * activated without a coordinator. The blocked steps are sent late.
  */
 final class CutoverNemesis {
   private static final Duration GATE_DELAY = Duration.ofSeconds(1);

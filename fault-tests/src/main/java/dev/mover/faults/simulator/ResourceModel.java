@@ -7,6 +7,7 @@ import dev.mover.faults.simulator.CopyFiles.Damage;
 import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.Attributes;
 import dev.mover.protocol.Change;
+import dev.mover.protocol.ChangeRange;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
@@ -17,13 +18,12 @@ import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.namespace.Admission;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
-import java.util.Map;
-import java.util.HashMap;
-import dev.mover.protocol.ChangeRange;
 import java.util.TreeMap;
 
 /**
@@ -179,7 +179,10 @@ final class ResourceModel {
     if (getCopy(1).record().hasSpec() && !purged) {
       checkInvariant(
           !owner.hasState(CopyState.DELETED), "the owning copy was deleted", owner.record());
-      checkInvariant(isComplete(owner) || isCompleteWithRemainder(owner), "the owning copy lacks a committed write", owner.record());
+      checkInvariant(
+          isComplete(owner) || isCompleteWithRemainder(owner),
+          "the owning copy lacks a committed write",
+          owner.record());
     }
   }
 

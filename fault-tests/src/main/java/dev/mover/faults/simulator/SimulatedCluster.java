@@ -185,7 +185,7 @@ final class SimulatedCluster {
         CopyRecord record = getNamespace(name).getLog().getRecord(id);
         respond.accept(new Reply.CopyReply(CommandResult.newBuilder().setRecord(record).build()));
       }
-      case Step.TransferRound(String name, CopyId id, _) ->
+      case Step.TransferRound(String name, CopyId id) ->
           new SimulatedTransferRound(
                   this, getNamespace(name).getLog(), id, /* appendOnly= */ false, respond)
               .performNextAction();

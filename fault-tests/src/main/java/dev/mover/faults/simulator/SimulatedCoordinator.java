@@ -90,7 +90,12 @@ final class SimulatedCoordinator {
       running.acceptMove(move);
       return;
     }
-    MoveProcedure procedure = new MoveProcedure(move, MOVE_POLICY, /* allowsRemainder= */ cluster.getLoop().drawBoolean(0.9), clock.getTimeMillis());
+    MoveProcedure procedure =
+        new MoveProcedure(
+            move,
+            MOVE_POLICY,
+            /* allowsRemainder= */ cluster.getLoop().drawBoolean(0.9),
+            clock.getTimeMillis());
     movesById.put(move.getId(), procedure);
     if (!move.getDrainId().isEmpty()) {
       getScheduler(move.getDrainId()).adoptMove(move);

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.Attributes;
 import dev.mover.protocol.Change;
+import dev.mover.protocol.ChangeRange;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
@@ -13,18 +14,17 @@ import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.Receipt;
 import dev.mover.protocol.ReplicaReport;
+import dev.mover.protocol.Route;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.namespace.Admission;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.namespace.ReceiptLog;
+import dev.mover.protocol.namespace.Remainders;
 import dev.mover.protocol.plan.CurrentCopyCheck;
 import dev.mover.protocol.recovery.NamespaceReconciler;
 import java.time.Duration;
-import java.util.Optional;
-import dev.mover.protocol.ChangeRange;
-import dev.mover.protocol.namespace.Remainders;
 import java.util.List;
-import dev.mover.protocol.Route;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** A namespace's leader: the requests that it serves, and the steps that it takes by itself. */
@@ -100,7 +100,8 @@ final class SimulatedNamespace {
   }
 
   /** A leader lacks the remainder after a restart, and omits one that is too large. */
-  private void completeSeal(NamespaceCommand.Seal.Builder seal, CopyRecord record, CopyFiles files) {
+  private void completeSeal(
+      NamespaceCommand.Seal.Builder seal, CopyRecord record, CopyFiles files) {
     List<Change> changes = files.getChanges();
     int baseVersion = (int) seal.getVersion();
     seal.setSourceDigest(files.getDigest()).setRequiresNoHold(true);

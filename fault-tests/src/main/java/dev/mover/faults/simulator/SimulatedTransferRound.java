@@ -1,12 +1,14 @@
 package dev.mover.faults.simulator;
 
 import dev.mover.protocol.Change;
+import dev.mover.protocol.ChangeRange;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.GetChangesResponse;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.namespace.Remainders;
 import dev.mover.protocol.plan.Reply;
 import dev.mover.protocol.transfer.Convergence;
 import dev.mover.protocol.transfer.TransferFailure;
@@ -14,8 +16,6 @@ import dev.mover.protocol.transfer.TransferRoundProcedure;
 import dev.mover.protocol.transfer.TransferRoundProcedure.Action;
 import java.util.List;
 import java.util.Optional;
-import dev.mover.protocol.ChangeRange;
-import dev.mover.protocol.namespace.Remainders;
 import java.util.function.Consumer;
 
 /** Performs the actions of one {@link TransferRoundProcedure} as the destination's leader. */
@@ -53,10 +53,11 @@ final class SimulatedTransferRound {
               includeReceipts,
               /* isSnapshot= */ false,
               changes -> {
-                procedure.acceptChanges(changes, loop.getTimeNanos());
+                procedure.acceptChanges(changes);
                 performNextAction();
               });
-      case Action.CopyInBulk _ -> fetchChanges(0, /* includeReceipts= */ false, /* isSnapshot= */ true, this::copySnapshot);
+      case Action.CopyInBulk _ ->
+          fetchChanges(0, /* includeReceipts= */ false, /* isSnapshot= */ true, this::copySnapshot);
       case Action.Propose(NamespaceCommand command) ->
           log.proposeCommand(
               command,
@@ -88,7 +89,10 @@ final class SimulatedTransferRound {
   }
 
   private void fetchChanges(
-      int baseVersion, boolean includeReceipts, boolean isSnapshot, Consumer<GetChangesResponse> onChanges) {
+      int baseVersion,
+      boolean includeReceipts,
+      boolean isSnapshot,
+      Consumer<GetChangesResponse> onChanges) {
     Runnable failRound =
         () -> {
           procedure.acceptFailure(

@@ -99,7 +99,8 @@ abstract class CrashTestBase extends ScheduleTestBase {
         switch (phase) {
           case CREATE -> crashDuringCreate(crash);
           case COPY -> crashDuringCopy(resources, crash);
-          case REMAINDER, PAUSE, CUTOVER, RESUME, FORWARD -> crashDuringCutover(phase, resources, crash);
+          case REMAINDER, PAUSE, CUTOVER, RESUME, FORWARD ->
+              crashDuringCutover(phase, resources, crash);
           case CANCEL -> crashDuringCancel(resources, crash);
           case RECLAIM -> crashDuringReclaim(resources, crash);
           case PURGE -> crashDuringPurge(crash);

@@ -12,7 +12,11 @@ class DestinationCrashTest extends CrashTestBase {
     return Streams.concat(
         createLeaderTests(DESTINATION, Phase.COPY, "STAGE", "VERIFY"),
         createLeaderTests(DESTINATION, Phase.CUTOVER, "APPEND", "ACTIVATE"),
-        createTests(faults.getMemberIds(DESTINATION), Phase.REMAINDER, "storage.afterCommit.APPEND", "storage.beforePropose.ACTIVATE"),
+        createTests(
+            faults.getMemberIds(DESTINATION),
+            Phase.REMAINDER,
+            "storage.afterCommit.APPEND",
+            "storage.beforePropose.ACTIVATE"),
         createLeaderTests(DESTINATION, Phase.CANCEL, "DISCARD"),
         createTests(faults.getMemberIds(DESTINATION), Phase.COPY, "storage.afterRestore"),
         createTests(faults.getMemberIds(DESTINATION), Phase.RECLAIM, "storage.verifyReplica"));

@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Client operations and sweeps at particular points of a move. */
 class MoveInterleavingTest extends ScheduleTestBase {
@@ -37,8 +38,10 @@ class MoveInterleavingTest extends ScheduleTestBase {
     return new ClusterSpec(3, 2, 1, 3, settings);
   }
 
-  @Test
-  void anAttachmentBetweenTheLastTransferRoundAndSealMovesWithTheVolume() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAttachmentBetweenTheLastTransferRoundAndSealMovesWithTheVolume(boolean allowsRemainder)
+      throws IOException {
     TestResource volume = createResource(Kind.VOLUME);
     try (ResourceConnection oldAttachment = volume.connectWriter(1)) {
       volume.writeKey(oldAttachment, volume.allocateKey());
@@ -46,8 +49,12 @@ class MoveInterleavingTest extends ScheduleTestBase {
 
       // Attaching leaves the digest unchanged, so only the version can refuse the Seal.
       volume.attachVolume();
+      if (!allowsRemainder) {
+        move.forcePause();
+      }
       move.advanceTo("after.Seal");
-      cluster.assertCopyState(volume, SOURCE, 1, CopyState.ACTIVE);
+      cluster.assertCopyState(
+          volume, SOURCE, 1, allowsRemainder ? CopyState.SEALED : CopyState.ACTIVE);
       move.finishMove();
 
       int key = volume.allocateKey();

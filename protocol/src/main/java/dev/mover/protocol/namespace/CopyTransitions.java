@@ -178,8 +178,8 @@ final class CopyTransitions {
   }
 
   /**
-   * The source is ahead of the copy, and allows no remainder from below {@code sourceVersion}. So it
-   * cannot be sealed for the copy, and no Activate is outstanding.
+   * The source is ahead of the copy, and allows no remainder from below {@code sourceVersion}. So
+   * it cannot be sealed for the copy, and no Activate is outstanding.
    */
   private CommandResult applyRestage(long sourceVersion) {
     return applyIf(

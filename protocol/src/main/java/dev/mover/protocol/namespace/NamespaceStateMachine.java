@@ -1,6 +1,7 @@
 package dev.mover.protocol.namespace;
 
 import dev.mover.protocol.BackupStatus;
+import dev.mover.protocol.ChangeRange;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyCheckpoint;
 import dev.mover.protocol.CopyId;
@@ -22,7 +23,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import dev.mover.protocol.ChangeRange;
 import java.util.stream.Stream;
 
 /**

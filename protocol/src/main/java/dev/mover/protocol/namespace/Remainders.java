@@ -64,7 +64,9 @@ public final class Remainders {
    */
   public static Optional<NamespaceCommand> planExpiry(
       CopyRecord source, GetChangesResponse response) {
-    if (response.hasRange() || response.getDeferred() || !isAllowed(source, response.getVersion() - 1)) {
+    if (response.hasRange()
+        || response.getDeferred()
+        || !isAllowed(source, response.getVersion() - 1)) {
       return Optional.empty();
     }
     NamespaceCommand.Builder command = NamespaceCommand.newBuilder().setCopy(source.getId());

@@ -148,7 +148,7 @@ final class MovePlanner {
     return Plan.runStep(
         copy.getState() == CopyState.ABSENT
             ? createStage(move.getRecoverySource())
-            : new Step.TransferRound(destination.namespace(), destination.id(), 0));
+            : new Step.TransferRound(destination.namespace(), destination.id()));
   }
 
   /** The directory's closed hint counts only if it is newer than the copy. */
@@ -198,11 +198,7 @@ final class MovePlanner {
 
   private Plan planTransfer() {
     if (!view.caughtUp() || !Copies.isVerified(view.destination())) {
-      Step round =
-          new Step.TransferRound(
-              destination.namespace(),
-              destination.id(),
-              move.getHold() || view.source().hasMinimumRemainderVersion() ? 0 : view.gateTimeoutMillis());
+      Step round = new Step.TransferRound(destination.namespace(), destination.id());
       // Every round fails if another coordinator crashed after Abort, and only the source shows it.
       return new Plan.Run(
           view.transferFailed() ? List.of(round, source.createRead()) : List.of(round));

@@ -50,7 +50,8 @@ public final class MoveProcedure {
   private long lastTransferredBytes;
 
   /** {@code allowsRemainder} needs a destination at feature level 4. */
-  public MoveProcedure(MoveRecord move, MovePolicy policy, boolean allowsRemainder, long nowMillis) {
+  public MoveProcedure(
+      MoveRecord move, MovePolicy policy, boolean allowsRemainder, long nowMillis) {
     this.allowsRemainder = allowsRemainder;
     this.move = move;
     this.policy = policy;
@@ -69,7 +70,6 @@ public final class MoveProcedure {
             transferFailed,
             getPauseBudgetMillis(nowMillis),
             allowsRemainder,
-            policy.getPauseBudgetMillis(0),
             abortReason,
             permanentFailure,
             discardAttempted,
@@ -285,9 +285,6 @@ public final class MoveProcedure {
             Math.max(progress.getTransferredBytes(), response.getTransferredBytes()))
         .setTotalBytes(Math.max(progress.getTotalBytes(), response.getTotalBytes()))
         .setWriterLimitBytesPerSecond(response.getWriterLimitBytesPerSecond());
-    if (response.hasGateClosedMillis() && progress.getFirstPauseAtMillis() == 0) {
-      progress.setFirstPauseAtMillis(nowMillis - response.getGateClosedMillis());
-    }
     remainingAppendCount--;
     caughtUp = response.getCaughtUp();
     cannotConverge = response.getCannotConverge();

@@ -13,7 +13,6 @@ import dev.mover.protocol.MoveRecord;
  * @param transferFailed the latest round of the transfer failed
  * @param pauseBudgetMillis the time left to append the remainder, if the source is PAUSED
  * @param allowsRemainder the destination understands a Seal with a remainder
- * @param gateTimeoutMillis the limit of a pause in the memory of the source's leader
  * @param abortReason why this coordinator gives the move up, or empty
  * @param permanentFailure another attempt would fail for the same {@code abortReason}
  */
@@ -25,7 +24,6 @@ record MoveView(
     boolean transferFailed,
     long pauseBudgetMillis,
     boolean allowsRemainder,
-    long gateTimeoutMillis,
     String abortReason,
     boolean permanentFailure,
     boolean discardAttempted,

@@ -15,13 +15,8 @@ public sealed interface Step {
 
   record ReadCopy(String namespace, CopyId copy) implements NamespaceStep {}
 
-  /**
-   * One round of the transfer while the source accepts writes. Unless {@code gateTimeoutMillis} is
-   * 0, the source's leader may pause them in memory at its end, so that Seal succeeds without
-   * Pause.
-   */
-  record TransferRound(String namespace, CopyId copy, long gateTimeoutMillis)
-      implements NamespaceStep {}
+  /** One round of the transfer while the source accepts writes. */
+  record TransferRound(String namespace, CopyId copy) implements NamespaceStep {}
 
   /** The last round of the transfer, while the source is paused. */
   record AppendRemainder(String namespace, CopyId copy, long timeoutMillis)

@@ -11,7 +11,6 @@ import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.RestoreProgress;
 import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.namespace.Copies;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +61,6 @@ public final class TransferRoundProcedure {
   private BulkCopyOutcome.@Nullable Copied restored;
 
   private GetChangesResponse changes = GetChangesResponse.getDefaultInstance();
-  private OptionalLong gateClosedNanos = OptionalLong.empty();
   private long stepStartNanos;
   private long stepStartBytes;
   private long passEndVersion;
@@ -85,16 +83,12 @@ public final class TransferRoundProcedure {
     return action;
   }
 
-  /** {@code requestNanos} is when the request was sent. */
-  public void acceptChanges(GetChangesResponse response, long requestNanos) {
+  public void acceptChanges(GetChangesResponse response) {
     if (response.getDeferred()) {
       return;
     }
     hadRemainder = changes.getRemainingBytes() > 0;
     changes = response;
-    if (changes.getGateClosed()) {
-      gateClosedNanos = OptionalLong.of(requestNanos);
-    }
     NamespaceCommand.Builder command = NamespaceCommand.newBuilder().setCopy(copy);
     if (!changes.hasRange()) {
       command.getRestageBuilder().setSourceVersion(changes.getVersion());
@@ -149,11 +143,10 @@ public final class TransferRoundProcedure {
   private Action planStep(CopyRecord record, long nowNanos) {
     if (ChangeRanges.isComplete(changes)
         && (isAppendOnly
-            || changes.getGateClosed()
             || ++completeCount > MAX_COMPLETE_APPEND_COUNT
             || ChangeRanges.isSmallRemainder(changes))) {
       convergence.reset();
-      return finishRound(/* isCaughtUp= */ true, nowNanos);
+      return finishRound(/* isCaughtUp= */ true);
     }
     if (isAppendOnly && stepCount == MAX_PAUSED_APPEND_COUNT) {
       return failRound(TransferFailure.createTransient("the remainder is too large for a pause"));
@@ -163,7 +156,7 @@ public final class TransferRoundProcedure {
       convergence.recordRemainder(changes.getRemainingBytes(), nowNanos);
     }
     if (record.getState() != CopyState.STAGING) {
-      return finishRound(/* isCaughtUp= */ false, nowNanos);
+      return finishRound(/* isCaughtUp= */ false);
     }
     if (stepCount++ == 0) {
       startMeasurement(nowNanos);
@@ -225,11 +218,8 @@ public final class TransferRoundProcedure {
         && !digest.equals(range.getDigest());
   }
 
-  private Action finishRound(boolean isCaughtUp, long nowNanos) {
-    TransferRoundResponse.Builder outcome =
-        TransferRoundResponse.newBuilder().setCaughtUp(isCaughtUp);
-    gateClosedNanos.ifPresent(nanos -> outcome.setGateClosedMillis((nowNanos - nanos) / 1_000_000));
-    return new Action.Finish(outcome.build());
+  private static Action finishRound(boolean isCaughtUp) {
+    return new Action.Finish(TransferRoundResponse.newBuilder().setCaughtUp(isCaughtUp).build());
   }
 
   private static Action reportMismatch(long version) {

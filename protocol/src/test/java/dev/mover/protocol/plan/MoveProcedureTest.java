@@ -152,7 +152,7 @@ final class MoveProcedureTest {
         cluster.createProcedure(
             move.toBuilder().setState(MoveRecord.State.COPYING).setDrainId("drain").build());
     assertThat(cluster.runMove(drainMove, 1)).containsExactly("PIN", "STAGE");
-    Step round = new Step.TransferRound("ns-2", cluster.getCopy("ns-2", 2).getId(), 0);
+    Step round = new Step.TransferRound("ns-2", cluster.getCopy("ns-2", 2).getId());
 
     for (int index = 1; index <= 8; index++) {
       cluster.nowMillis += 10_000;
@@ -195,31 +195,13 @@ final class MoveProcedureTest {
   }
 
   @Test
-  void allowsAPauseInMemoryOnlyIfSealFollowsTheRound() {
-    MoveProcedure held =
-        cluster.createProcedure(
-            move.toBuilder().setHold(true).setState(MoveRecord.State.COPYING).build());
-
-    assertThat(planFirstRound(held).gateTimeoutMillis()).isZero();
-    assertThat(planFirstRound(procedure).gateTimeoutMillis()).isEqualTo(500);
-  }
-
-  @Test
-  void countsTheCutoverFromThePauseInMemory() {
-    TransferRoundResponse response =
-        TransferRoundResponse.newBuilder().setGateClosedMillis(30).build();
-    procedure.acceptReply(
-        planFirstRound(procedure), new Reply.TransferReply(response), cluster.nowMillis);
+  void countsTheCutoverFromTheSeal() {
+    cluster.runMove(procedure, 2);
+    cluster.nowMillis += 30;
     cluster.runMove(procedure);
 
     assertThat(cluster.readMove(move).getProgress().getFirstPauseAtMillis())
-        .isEqualTo(cluster.nowMillis - 30);
-  }
-
-  private Step.TransferRound planFirstRound(MoveProcedure newProcedure) {
-    cluster.runMove(newProcedure, 1);
-    return (Step.TransferRound)
-        ((Plan.Run) newProcedure.planNext(cluster.nowMillis)).steps().getFirst();
+        .isEqualTo(cluster.nowMillis);
   }
 
   private void pauseSource() {

@@ -241,7 +241,7 @@ final class ScriptedCluster {
       case Step.ReadCopy(String namespace, CopyId id) ->
           new Reply.CopyReply(
               CommandResult.newBuilder().setRecord(getCopy(namespace, id.getEpoch())).build());
-      case Step.TransferRound(String namespace, CopyId id, _) -> transferChanges(namespace, id);
+      case Step.TransferRound(String namespace, CopyId id) -> transferChanges(namespace, id);
       case Step.AppendRemainder(String namespace, CopyId id, _) -> transferChanges(namespace, id);
       case Step.Inspect(String namespace, CopyId id) ->
           new Reply.InspectReply(inspectCopy(namespace, id.getEpoch()));

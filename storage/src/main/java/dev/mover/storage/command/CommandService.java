@@ -1,7 +1,7 @@
 package dev.mover.storage.command;
 
+import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.protobuf.ByteString;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
@@ -21,6 +21,7 @@ import dev.mover.protocol.namespace.RecoveryRules;
 import dev.mover.protocol.recovery.NamespaceReconciler;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.service.NamespaceLocator;
+import dev.mover.runtime.concurrent.WorkerThreads;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.peer.RestoreRequest;
@@ -29,19 +30,16 @@ import dev.mover.storage.reclaim.ReportCollector;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaLayout;
 import dev.mover.storage.replica.ReplicaSet;
-import dev.mover.storage.spi.VersionedDigest;
 import dev.mover.storage.state.NamespaceState;
+import dev.mover.storage.transfer.RemainderService;
+import dev.mover.storage.transfer.SealService;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.List;
-import dev.mover.storage.transfer.SealService;
-import dev.mover.storage.transfer.RemainderService;
-import java.util.concurrent.CompletableFuture;
-import dev.mover.runtime.concurrent.WorkerThreads;
-import java.util.Map;
 import java.util.HashMap;
-import com.google.common.collect.Streams;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** Proposes the commands of coordinators and gateways, adding what only the leader can know. */
 public final class CommandService {
@@ -71,13 +69,16 @@ public final class CommandService {
     this.inspections = inspections;
   }
 
-  public CommandResult handleCommand(NamespaceCommand request) throws IOException, InterruptedException {
+  public CommandResult handleCommand(NamespaceCommand request)
+      throws IOException, InterruptedException {
     CopyId id = request.getCopy();
     NamespaceCommand.Builder command = prepareCommand(request);
     switch (request.getOperationCase()) {
       case CREATE -> checkSpec(request.getCreate().getSpec());
       case PIN, STAGE, SEAL, ACTIVATE, RETIRE -> {
-        return seals.isBusySeal(command) ? seals.sealBusyCopy(command) : proposeMoveSteps(List.of(completeMoveStep(command))).getFirst();
+        return seals.isBusySeal(command)
+            ? seals.sealBusyCopy(command)
+            : proposeMoveSteps(List.of(completeMoveStep(command))).getFirst();
       }
 
       case RECLAIM -> {
@@ -118,7 +119,8 @@ public final class CommandService {
     return group.propose(command);
   }
 
-  public ExecuteBatchResponse handleBatch(ExecuteBatchRequest batch) throws IOException, InterruptedException {
+  public ExecuteBatchResponse handleBatch(ExecuteBatchRequest batch)
+      throws IOException, InterruptedException {
     group.checkLeader();
     ExecuteBatchResponse.Builder response = ExecuteBatchResponse.newBuilder();
     List<NamespaceCommand.Builder> commands = new ArrayList<>();
@@ -232,7 +234,9 @@ public final class CommandService {
     }
     try {
       return Streams.zip(
-              commands.stream(), group.proposeAll(commands).stream(), CommandService::acceptRepetition)
+              commands.stream(),
+              group.proposeAll(commands).stream(),
+              CommandService::acceptRepetition)
           .toList();
     } finally {
       activatedReplicas.forEach(replica -> replica.setPendingActivation(null));

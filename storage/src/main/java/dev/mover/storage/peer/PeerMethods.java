@@ -34,7 +34,11 @@ public final class PeerMethods {
       new RpcMethod<>(
           "storage.getChanges", GetChangesRequest.parser(), GetChangesResponse.parser());
   public static final RpcMethod<AppendRemainderRequest, AppendRemainderResponse> APPEND_REMAINDER =
-      new RpcMethod<>("storage.appendRemainder", AppendRemainderRequest.parser(), AppendRemainderResponse.parser()).toMultiplexed();
+      new RpcMethod<>(
+              "storage.appendRemainder",
+              AppendRemainderRequest.parser(),
+              AppendRemainderResponse.parser())
+          .toMultiplexed();
   public static final RpcMethod<GetChangesBatch, GetChangesBatchResponse> GET_CHANGES_BATCH =
       new RpcMethod<>(
           "storage.getChangesBatch", GetChangesBatch.parser(), GetChangesBatchResponse.parser());

@@ -6,7 +6,8 @@ import dev.mover.protocol.CopyState;
 import java.time.Duration;
 
 /**
- * Pauses the writes to one copy in its leader's memory, which saves a cutover the commit of Pause.
+ * Pauses the writes to one copy in its leader's memory, so that none comes between a remainder and
+ * its Seal.
  *
  * <p>Safety does not depend on the gate. If it times out or the leader changes, a write raises the
  * version, Seal is rejected, and the move continues with Pause. Thread-safe.

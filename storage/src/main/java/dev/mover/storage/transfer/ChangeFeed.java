@@ -6,11 +6,12 @@ import dev.mover.protocol.Change;
 import dev.mover.protocol.ChangeRange;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
-import dev.mover.protocol.CopyState;
 import dev.mover.protocol.GetChangesResponse;
+import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.ReceiptHistory;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.namespace.ReclaimRules;
+import dev.mover.protocol.namespace.Remainders;
 import dev.mover.protocol.transfer.ChangeRanges;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.server.HandlerPool;
@@ -31,7 +32,6 @@ import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.spi.VersionedDigest;
 import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,8 +39,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
-import dev.mover.protocol.namespace.Remainders;
-import dev.mover.protocol.NamespaceCommand;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -48,9 +46,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class ChangeFeed {
   private static final Logger LOG = LoggerFactory.getLogger(ChangeFeed.class);
-
-  /** Nothing but this timeout opens the gate after a failed round, whereas Resume ends a Pause. */
-  private static final long MAX_GATE_TIMEOUT_MILLIS = 750;
 
   private static final int MAX_RANGE_BYTES = 4 << 20;
 
@@ -100,7 +95,7 @@ public final class ChangeFeed {
 
   /**
    * Requests for sizes come first, and open the stores whose digest is unknown. Those for changes
-   * then wait for neither the disk nor bandwidth, which matters because each may close a gate.
+   * then wait for neither the disk nor bandwidth, so that the remainders stay small.
    */
   private GetChangesBatchResponse handleBatch(GetChangesBatch batch)
       throws IOException, InterruptedException {
@@ -173,7 +168,6 @@ public final class ChangeFeed {
     return changes;
   }
 
-  /** The wait for bandwidth precedes the closing of the gate, so writers never share it. */
   private GetChangesResponse readWithinLimit(GetChangesRequest request, Replica replica)
       throws IOException, InterruptedException {
     BandwidthLimit limit = request.getBandwidthLimit();
@@ -181,7 +175,7 @@ public final class ChangeFeed {
         BackgroundScheduler.PROCESS.getCeiling(limit.getGroup(), limit.getBytesPerSecond());
     ceiling.setRate(limit.getBytesPerSecond());
     if (limit.getBytesPerSecond() == 0 || request.getBaseVersion() < 0) {
-      return readAndCloseGate(request, replica);
+      return readChanges(request, replica);
     }
     if (request.getIsPaused()) {
       ceiling.correctCharge(MAX_RANGE_BYTES);
@@ -191,32 +185,11 @@ public final class ChangeFeed {
     }
     GetChangesResponse changes = GetChangesResponse.getDefaultInstance();
     try {
-      changes = readAndCloseGate(request, replica);
+      changes = readChanges(request, replica);
       return changes;
     } finally {
       ceiling.correctCharge(changes.getSerializedSize() - (long) MAX_RANGE_BYTES);
     }
-  }
-
-  private GetChangesResponse readAndCloseGate(GetChangesRequest request, Replica replica)
-      throws IOException {
-    GetChangesResponse changes = readChanges(request, replica);
-    Duration gateTimeout =
-        Duration.ofMillis(Math.min(request.getGateTimeoutMillis(), MAX_GATE_TIMEOUT_MILLIS));
-    if (gateTimeout.isZero()
-        || replica.getRecord().getState() != CopyState.ACTIVE
-        || !ChangeRanges.isSmallRemainder(changes)
-        || !replica.getWriteGate().tryClose(request.getMoveEpoch(), gateTimeout)) {
-      return changes;
-    }
-    if (replica.getRecord().getVersion() != changes.getVersion()) {
-      changes = readChanges(request, replica);
-    }
-    if (!ChangeRanges.isComplete(changes)) {
-      replica.getWriteGate().open();
-      return changes;
-    }
-    return changes.toBuilder().setGateClosed(true).build();
   }
 
   /** An old copy has no further change and no receipt, and must arrive with its sealed digest. */

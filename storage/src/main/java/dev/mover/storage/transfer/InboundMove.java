@@ -60,7 +60,6 @@ final class InboundMove {
     return changesRequest.toBuilder()
         .setBaseVersion(baseVersion)
         .setIncludeReceipts(includeReceipts)
-        .setGateTimeoutMillis(request.getGateTimeoutMillis())
         .setWriterLimitBytesPerSecond(convergence.getWriterLimitBytesPerSecond())
         .setBandwidthLimit(getBandwidthLimit())
         .setIsPaused(isPaused)

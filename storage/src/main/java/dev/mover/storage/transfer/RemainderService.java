@@ -11,6 +11,10 @@ import dev.mover.protocol.namespace.Remainders;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.runtime.failure.Failpoints;
+import dev.mover.storage.peer.AppendRemainderRequest;
+import dev.mover.storage.peer.AppendRemainderResponse;
+import dev.mover.storage.peer.BandwidthLimit;
+import dev.mover.storage.peer.GetChangesRequest;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.replica.DiskSpace;
@@ -23,15 +27,13 @@ import dev.mover.storage.spi.VersionedDigest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
-import dev.mover.storage.peer.AppendRemainderRequest;
-import dev.mover.storage.peer.AppendRemainderResponse;
-import dev.mover.storage.peer.BandwidthLimit;
-import dev.mover.storage.peer.GetChangesRequest;
 import java.util.function.Function;
 
 /** Appends the changes that a {@link SealService} sends or stores, on the destination's leader. */
 public final class RemainderService {
-  /** The source sends the remainder before its Seal commits, so that Append is usually in flight. */
+  /**
+   * The source sends the remainder before its Seal commits, so that Append is usually in flight.
+   */
   private static final Duration APPEND_TIMEOUT = Duration.ofMillis(100);
 
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(2);

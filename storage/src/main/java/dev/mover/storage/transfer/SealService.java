@@ -18,6 +18,9 @@ import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.failure.Failpoints;
+import dev.mover.storage.peer.AppendRemainderRequest;
+import dev.mover.storage.peer.AppendRemainderResponse;
+import dev.mover.storage.peer.BandwidthLimit;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.replica.ChangeBuffer;
@@ -31,9 +34,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
-import dev.mover.storage.peer.AppendRemainderRequest;
-import dev.mover.storage.peer.AppendRemainderResponse;
-import dev.mover.storage.peer.BandwidthLimit;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -92,7 +92,9 @@ public final class SealService {
     NamespaceCommand.Seal.Builder seal =
         command.getSealBuilder().clearRemainder().clearSourceDigest().setRequiresNoHold(true);
     Optional<Replica> replica =
-        replicas.findReplica(command.getCopy()).filter(found -> Copies.isCurrent(found.getRecord()));
+        replicas
+            .findReplica(command.getCopy())
+            .filter(found -> Copies.isCurrent(found.getRecord()));
     if (replica.isPresent()) {
       VersionedDigest state = replica.get().readDigest();
       if (state.version() == seal.getVersion()) {
@@ -184,7 +186,8 @@ public final class SealService {
       return Optional.empty();
     }
     ByteString baseDigest =
-        Objects.requireNonNull(entries.isEmpty() ? latest.digest() : entries.getFirst().baseDigest())
+        Objects.requireNonNull(
+                entries.isEmpty() ? latest.digest() : entries.getFirst().baseDigest())
             .toBytes();
     ChangeRange.Builder range =
         ChangeRange.newBuilder()

@@ -245,7 +245,6 @@ final class TransferBatch {
   }
 
   private void fetchChanges(List<Round> selected) throws IOException {
-    long startNanos = System.nanoTime();
     List<GetChangesResponse> responses =
         callChangeFeed(
             selected,
@@ -256,7 +255,7 @@ final class TransferBatch {
             });
     for (int index = 0; index < responses.size(); index++) {
       selected.get(index).move.acceptChanges(responses.get(index));
-      selected.get(index).procedure.acceptChanges(responses.get(index), startNanos);
+      selected.get(index).procedure.acceptChanges(responses.get(index));
     }
   }
 

@@ -68,9 +68,7 @@ final class TransferRound implements Runnable {
       case Action.FetchChanges(long baseVersion, boolean includeReceipts) -> {
         // An idle store is closed, and opening it takes time proportional to its size.
         var _ = readReplicaState(replica);
-        long startNanos = System.nanoTime();
-        procedure.acceptChanges(
-            move.fetchChanges(baseVersion, includeReceipts, isAppendOnly), startNanos);
+        procedure.acceptChanges(move.fetchChanges(baseVersion, includeReceipts, isAppendOnly));
       }
       case Action.CopyInBulk _ -> procedure.acceptBulkCopy(copier.restoreMembers(replica, move));
       case Action.Propose(NamespaceCommand command) ->

@@ -11,6 +11,7 @@ import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.service.NamespaceLocator;
+import dev.mover.storage.peer.BandwidthLimit;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.DiskSpace;
 import dev.mover.storage.replica.Replica;
@@ -19,7 +20,6 @@ import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
-import dev.mover.storage.peer.BandwidthLimit;
 import java.util.Map;
 
 /** Serves a coordinator's requests for transfer rounds on the destination's leader. */

@@ -316,7 +316,7 @@ A model that had written none of them read these at `b12e3c03`. It wrote no test
 |---|---|---|
 | Pipelining, `c5edd836` | The changes to `Replicator`, `ProposalQueue` and `PeerTransport`; `SendWindow`, `EnvelopeReader`, `AppendReceiver`, `LeaderFlusher`, `RaftCore` | No fault. Only contiguous requests of one stream and term are merged. A request behind a withheld entry fails the log match, so it acknowledges no missing payload |
 | Payloads, `cc345fbf` | `PayloadStore` | No fault. The bound covers every uncommitted entry |
-| Rename | `RenameTransitions`, `RepositoryRenamer`, `Admission`, `Router` | The check for old versions sees only gateways with a heartbeat. A cut-off gateway of 0.1.0 sends no expected name, so it would keep serving the old one. Storage now refuses such a gateway's requests for a renamed repository |
+| Rename | `RenameTransitions`, `ResourceRenamer`, `Admission`, `Router` | The check for old versions sees only gateways with a heartbeat. A cut-off gateway of 0.1.0 sends no expected name, so it would keep serving the old one. Storage now refuses such a gateway's requests for a renamed repository |
 | Feed | `FeedReader`, `FeedCursors`, `ChangeIndex`, `HistoryPosition`, the forced recovery | No new fault |
 | Conditional import | `ImportPlanner`, `ImportWriter`, `RepositoryImport`, `PreparedImport`, the change to `WriteBatch` | No fault |
 | The gateways' fence | `GatewayFence`, `LossDeclaration` | No new fault |

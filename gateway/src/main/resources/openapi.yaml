@@ -187,6 +187,27 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/Resource'}}}
         default: {$ref: '#/components/responses/Error'}
+  /repositories/copy:
+    post:
+      operationId: copyRepository
+      summary: Start to copy a repository to a new one
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, newName]
+              properties:
+                name: {type: string}
+                newName: {type: string}
+                namespace: {type: string}
+                readOnly: {type: boolean}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/CopyJob'}}}
+        default: {$ref: '#/components/responses/Error'}
   /repositories/changes:
     post:
       operationId: listRepositoryChanges
@@ -287,6 +308,69 @@ paths:
         '200':
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/Resource'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /volumes/copy:
+    post:
+      operationId: copyVolume
+      summary: Start to copy a volume to a new one
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, newName]
+              properties:
+                name: {type: string}
+                newName: {type: string}
+                namespace: {type: string}
+                readOnly: {type: boolean}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/CopyJob'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /volumes/rename:
+    post:
+      operationId: renameVolume
+      summary: Change the name of a volume
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, newName]
+              properties:
+                name: {type: string}
+                newName: {type: string}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Resource'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /copy-jobs/{id}:
+    get:
+      operationId: showCopyJob
+      summary: Show a copy, by the id of the new resource; waits until it has ended
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: waitMillis, in: query, schema: {type: integer, minimum: 0, maximum: 60000}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/CopyJob'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /copy-jobs/{id}/cancel:
+    post:
+      operationId: cancelCopyJob
+      summary: Cancel a copy, unless it is complete
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/CopyJob'}}}
         default: {$ref: '#/components/responses/Error'}
   /volumes/attach:
     post:
@@ -1125,7 +1209,7 @@ components:
   schemas:
     Resource:
       type: object
-      required: [id, name, kind, state, namespace, epoch, recoveryEpoch, closed, sizeBytes, moveId]
+      required: [id, name, kind, state, namespace, epoch, recoveryEpoch, closed, readOnly, sizeBytes, moveId]
       properties:
         id: {type: string}
         name: {type: string}
@@ -1138,9 +1222,24 @@ components:
           format: int64
           description: The epoch of the latest recovery by declare-lost, or 0. After a directory rebuild it may be the epoch at that time
         closed: {type: boolean}
+        readOnly: {type: boolean, description: The resource is a snapshot}
         sizeBytes: {oneOf: [{type: integer, format: int64}, {type: 'null'}]}
         moveId: {oneOf: [{type: string}, {type: 'null'}]}
         copies: {type: array, items: {$ref: '#/components/schemas/Copy'}}
+    CopyJob:
+      type: object
+      required: [id, name, kind, namespace, readOnly, state, sourceId, sourceName, sourceVersion, failureReason]
+      properties:
+        id: {type: string, description: The id of the new resource}
+        name: {type: string}
+        kind: {type: string, enum: [repository, volume]}
+        namespace: {type: string}
+        readOnly: {type: boolean}
+        state: {type: string, enum: [COPYING, COMPLETED, ABORTED]}
+        sourceId: {type: string}
+        sourceName: {type: string}
+        sourceVersion: {oneOf: [{type: integer, format: int64}, {type: 'null'}]}
+        failureReason: {oneOf: [{type: string}, {type: 'null'}]}
     Copy:
       type: object
       required: [namespace, epoch, state, version, contentVersion, historyId, replicas]

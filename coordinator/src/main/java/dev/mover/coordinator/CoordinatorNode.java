@@ -50,7 +50,13 @@ public final class CoordinatorNode implements Closeable {
     reclaimer = new DrainReclaimer(cluster, createSweepPolicy(settings), sweepQueue);
     moves = new MoveRegistry(createMovePolicy(settings), executor, reclaimer::acceptOutcome);
     reachability = new ReachabilityProbe(client);
-    dispatcher = new WorkDispatcher(config.id(), cluster, moves, reclaimer);
+    dispatcher =
+        new WorkDispatcher(
+            config.id(),
+            cluster,
+            moves,
+            new ForkDispatcher(cluster, settings.get(Settings.DRAIN_STALL_TIMEOUT)),
+            reclaimer);
     leaders =
         new LeaderBalancer(config.id(), cluster, settings.get(Settings.LEADERS_STABILITY_PERIOD));
     sweeps =

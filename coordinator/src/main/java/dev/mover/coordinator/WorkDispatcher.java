@@ -30,6 +30,7 @@ final class WorkDispatcher implements Closeable {
   private final String nodeId;
   private final ClusterAccess cluster;
   private final MoveRegistry moves;
+  private final ForkDispatcher forks;
   private final DrainReclaimer reclaimer;
   private final Map<String, DrainDriver> drainsById = new ConcurrentHashMap<>();
   private long workToken;
@@ -37,7 +38,12 @@ final class WorkDispatcher implements Closeable {
   private boolean closed;
 
   WorkDispatcher(
-      String nodeId, ClusterAccess cluster, MoveRegistry moves, DrainReclaimer reclaimer) {
+      String nodeId,
+      ClusterAccess cluster,
+      MoveRegistry moves,
+      ForkDispatcher forks,
+      DrainReclaimer reclaimer) {
+    this.forks = forks;
     this.reclaimer = reclaimer;
     this.nodeId = nodeId;
     this.cluster = cluster;
@@ -67,11 +73,13 @@ final class WorkDispatcher implements Closeable {
             driversById);
       }
     }
+    forks.dispatchForks(ownership);
   }
 
   @Override
   public synchronized void close() {
     closed = true;
+    forks.close();
     reclaimer.setOwnedNamespaces(Set.of());
     drainsById.values().forEach(DrainDriver::requestStop);
   }

@@ -134,6 +134,10 @@ final class DirectoryService implements Closeable {
     int featureLevel = log.getStatus().featureLevel();
     for (DirectoryCommand.Builder command : entry.getCommandsBuilderList()) {
       command.setTimeMillis(timeMillis).setFeatureLevel(featureLevel).setRuleRevision(1);
+      if (featureLevel < FeatureLevel.RELEASE_0_4
+          && !command.getReserveName().getForkSourceId().isEmpty()) {
+        throw new RpcException(Status.UNAVAILABLE, "a copy needs the directory to be upgraded");
+      }
     }
     assignNamespaces(entry);
     entry.getCommandsBuilderList().stream()

@@ -100,6 +100,7 @@ final class PackedRoutes {
       output.writeInt64NoTag(route.getRoute().getEpoch());
       output.writeInt32NoTag(route.getSpec().getKindValue());
       output.writeInt64NoTag(route.getSpec().getVolumeSizeBytes());
+      output.writeBoolNoTag(route.getSpec().getReadOnly());
       output.writeInt64NoTag(route.getRevision());
       output.writeInt32NoTag(cached.generation());
     } catch (IOException e) {
@@ -122,7 +123,8 @@ final class PackedRoutes {
               .setSpec(
                   ResourceSpec.newBuilder()
                       .setKindValue(input.readInt32())
-                      .setVolumeSizeBytes(input.readInt64()))
+                      .setVolumeSizeBytes(input.readInt64())
+                      .setReadOnly(input.readBool()))
               .setRevision(input.readInt64())
               .build();
       return new CachedRoute(route, input.readInt32());

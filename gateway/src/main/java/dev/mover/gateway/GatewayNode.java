@@ -10,7 +10,7 @@ import dev.mover.gateway.api.ApiService;
 import dev.mover.gateway.api.client.AuditRecorder;
 import dev.mover.gateway.api.client.UpgradeCheck;
 import dev.mover.gateway.api.resource.NbdEndpoint;
-import dev.mover.gateway.api.resource.RepositoryRenamer;
+import dev.mover.gateway.api.resource.ResourceRenamer;
 import dev.mover.gateway.auth.Authenticator;
 import dev.mover.gateway.auth.Authorizer;
 import dev.mover.gateway.auth.Authors;
@@ -201,7 +201,7 @@ public final class GatewayNode implements Closeable {
     startHeartbeats(directory, topology, locator, httpAddress);
     components.register(
         PeriodicTask.start("suspension-refresh", SUSPENSION_INTERVAL, locator::refreshIfSuspended));
-    RepositoryRenamer renamer = new RepositoryRenamer(directory, topology, router);
+    ResourceRenamer renamer = new ResourceRenamer(directory, topology, router);
     PeriodicTask renames =
         PeriodicTask.start("pending-renames", RENAME_INTERVAL, renamer::finishPendingRenames);
     // A rename survives an interruption, so a shutdown does not wait for one.

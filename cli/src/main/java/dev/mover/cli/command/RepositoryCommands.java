@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
       RepositoryExportCommands.ExportCommand.class,
       RepositoryExportCommands.UnbundleCommand.class
     },
-    description = "Create, import, export, inspect, rename and delete repositories.")
+    description = "Create, copy, import, export, inspect, rename and delete repositories.")
 final class RepositoryCommands extends ResourceCommands {
   RepositoryCommands() {
     super("/repositories", "name", "namespace", "epoch", "closed", "moveId");

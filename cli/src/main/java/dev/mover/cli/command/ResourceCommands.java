@@ -85,6 +85,41 @@ public abstract class ResourceCommands extends CommandSupport {
     }
   }
 
+  @Command(
+      name = "copy",
+      description =
+          "Make an independent copy with the content of one instant, while clients write.")
+  public void copyResource(
+      @Parameters(paramLabel = "NAME") String name,
+      @Parameters(paramLabel = "NEW_NAME") String newName,
+      @Option(names = "--namespace", paramLabel = "NS", description = NAMESPACE_DESCRIPTION)
+          @Nullable String namespace,
+      @Option(names = "--read-only", description = "Make a snapshot, which never accepts a write.")
+          boolean isReadOnly,
+      @Option(names = "--wait", description = "Return when the copy is complete.") boolean wait)
+      throws IOException {
+    ForkClient forks = new ForkClient(connect(), collectionPath);
+    JsonNode job = forks.startCopy(name, newName, namespace, isReadOnly);
+    getOutput()
+        .printResult(
+            wait ? forks.awaitCopy(job) : job,
+            (wait
+                    ? "Copied %s to %s in %s."
+                    : "Copying %s to %s in %s; it is listed once it is complete.")
+                .formatted(name, newName, job.path("namespace").asText()));
+  }
+
+  @Command(name = "cancel-copy", description = "Cancel an unfinished copy, and free its name.")
+  public void cancelCopy(@Parameters(paramLabel = "NEW_NAME") String newName) throws IOException {
+    JsonNode resource =
+        connect().get(collectionPath + "/show", Map.of("name", newName, "replicas", false));
+    JsonNode job = new ForkClient(connect(), collectionPath).cancelCopy(resource);
+    if (!ForkClient.isAborted(job)) {
+      throw new IOException(newName + " is complete, so nothing was cancelled");
+    }
+    getOutput().printResult(job, "Cancelled the copy to " + newName + ".");
+  }
+
   /** Posts {@code action} for the resource {@code name} and prints the result. */
   final void applyAction(String action, String name, String summary) throws IOException {
     getOutput()

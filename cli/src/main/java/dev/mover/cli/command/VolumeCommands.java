@@ -22,10 +22,14 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "volume",
     addMethodSubcommands = false,
-    description = "Create, attach, import and close workspace volumes.")
+    description = "Create, attach, copy, import and close workspace volumes.")
 final class VolumeCommands extends ResourceCommands {
   enum ImageFormat {
     RAW
+  }
+
+  private static final class ConcurrentWriteException extends IOException {
+    private static final long serialVersionUID = 1;
   }
 
   VolumeCommands() {
@@ -69,6 +73,20 @@ final class VolumeCommands extends ResourceCommands {
         "Closed volume "
             + name
             + ". 'mover volume reopen' undoes this until sweep.deletedRetention has passed.");
+  }
+
+  @Command(
+      name = "rename",
+      description =
+          "Change a volume's name. Its id, tokens and attachment stay valid; the old name becomes free.")
+  void renameVolume(
+      @Parameters(paramLabel = "NAME") String name,
+      @Parameters(paramLabel = "NEW_NAME") String newName)
+      throws IOException {
+    getOutput()
+        .printResult(
+            connect().post("/volumes/rename", Map.of("name", name, "newName", newName)),
+            "Renamed volume %s to %s.".formatted(name, newName));
   }
 
   @Command(name = "reopen", description = "Reopen a closed volume.")
@@ -140,40 +158,48 @@ final class VolumeCommands extends ResourceCommands {
 
   @Command(
       name = "export",
-      description =
-          "Write a volume to a new sparse raw image. Stop its writer first, or use --fence.")
+      description = "Write one instant of a volume to a new sparse raw image, while it is in use.")
   void exportVolume(
       @Parameters(paramLabel = "NAME") String name,
       @Parameters(paramLabel = "FILE") Path image,
       @Option(
               names = "--fence",
-              description =
-                  "Fence the attached client first, so that the image is a single point in time.")
+              description = "Fence the attached client first, so that no snapshot is needed.")
           boolean fence,
       @Option(
               names = "--allow-concurrent-writes",
               description =
-                  "Keep an image that mixes data from before and after writes during the export.")
+                  "Take no snapshot, and keep an image that mixes data of different instants.")
           boolean allowConcurrentWrites)
       throws IOException {
     RawImages.validateExportTarget(image);
     JsonNode volume = getVolume(name);
-    RawImages.ExportCheck check = fence || allowConcurrentWrites ? () -> {} : startWriteCheck(name);
     long dataBytes;
-    try (ProgressBar progress = getOutput().startProgress()) {
+    try {
+      boolean needsCheck = !fence && !allowConcurrentWrites;
+      RawImages.ExportCheck check = needsCheck ? startWriteCheck(name) : () -> {};
       dataBytes =
-          RawImages.exportImage(
-              getNbdUri(
-                  fence
-                      ? requestAttachment(name)
-                      : connect().post("/volumes/attach-read-only", Map.of("name", name))),
-              connect().getTrust(),
-              image,
-              bytes ->
-                  progress.update(bytes, volume.path("sizeBytes").asLong(), Sizes.format(bytes)),
-              check);
+          readImage(fence ? requestAttachment(name) : requestReader(name), volume, image, check);
+    } catch (ConcurrentWriteException _) {
+      getOutput().printNotice("The volume is being written, so a temporary snapshot is exported.");
+      try (TemporarySnapshot snapshot = new TemporarySnapshot(connect(), getOutput(), name)) {
+        dataBytes = readImage(requestReader(snapshot.awaitName()), volume, image, () -> {});
+      }
     }
     printTransfer(volume, dataBytes, "Exported volume " + name + " to " + image);
+  }
+
+  private long readImage(
+      JsonNode attachment, JsonNode volume, Path image, RawImages.ExportCheck check)
+      throws IOException {
+    try (ProgressBar progress = getOutput().startProgress()) {
+      return RawImages.exportImage(
+          getNbdUri(attachment),
+          connect().getTrust(),
+          image,
+          bytes -> progress.update(bytes, volume.path("sizeBytes").asLong(), Sizes.format(bytes)),
+          check);
+    }
   }
 
   /** Returns a check that fails if the volume is written after this call. */
@@ -181,12 +207,13 @@ final class VolumeCommands extends ResourceCommands {
     VolumeVersion before = VolumeVersion.awaitVersion(() -> getVolume(name));
     return () -> {
       if (!VolumeVersion.awaitVersion(() -> getVolume(name)).hasSameContent(before)) {
-        throw new IOException(
-            "volume "
-                + name
-                + " was written during the export, so the inconsistent image was deleted; stop its writer, or pass --fence or --allow-concurrent-writes");
+        throw new ConcurrentWriteException();
       }
     };
+  }
+
+  private JsonNode requestReader(String name) throws IOException {
+    return connect().post("/volumes/attach-read-only", Map.of("name", name));
   }
 
   private void printTransfer(JsonNode volume, long dataBytes, String summary) throws IOException {

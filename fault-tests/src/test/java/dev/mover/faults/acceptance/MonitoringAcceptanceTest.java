@@ -157,6 +157,9 @@ class MonitoringAcceptanceTest extends ClusterTestBase {
     checkPost("/placement-rules", Map.of("prefix", "acme/volume", "labels", List.of("region=eu")));
     checkPost("/drains/plan", Map.of("namespace", "ns-2"));
     checkPost("/rebalances", Map.of("namespace", "ns-2", "to", List.of("ns-1"), "dryRun", true));
+    checkPost("/volumes/rename", Map.of("name", "acme/volume", "newName", "acme/volume"));
+    checkPost("/volumes/copy", Map.of("name", "acme/volume", "newName", "acme/copy"));
+    String copyId = gateway.getJson("/volumes/show?name=acme/copy").get("id").asText();
     Map<String, String> queries =
         Map.of(
             "/repositories/show",
@@ -176,7 +179,9 @@ class MonitoringAcceptanceTest extends ClusterTestBase {
               JsonNode schema = getResponseSchema(operations.path("get"));
               if (!schema.isMissingNode()) {
                 assertMatches(
-                    gateway.getJson(expandPath(path) + queries.getOrDefault(path, "")),
+                    gateway.getJson(
+                        expandPath(path.replace("/copy-jobs/{id}", "/copy-jobs/" + copyId))
+                            + queries.getOrDefault(path, "")),
                     schema,
                     path);
               }

@@ -37,6 +37,20 @@ final class TestRepository implements TestResource {
     git.runGit("config", "core.compression", "0");
   }
 
+  private TestRepository(GatewayClient gateway, String name, TestRepository original) {
+    this.name = name;
+    directory = original.directory;
+    url = gateway.getRepositoryUrl(name);
+    git = GitClient.initRepository(directory, url);
+    acknowledgedRefs.addAll(original.acknowledgedRefs);
+    pushCount = original.pushCount;
+  }
+
+  @Override
+  public synchronized TestRepository openCopy(GatewayClient gateway, String copyName) {
+    return new TestRepository(gateway, copyName, this);
+  }
+
   @Override
   public Kind getKind() {
     return Kind.REPOSITORY;

@@ -1,5 +1,6 @@
 package dev.mover.faults.recovery;
 
+import dev.mover.faults.fixture.GatewayClient;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
@@ -21,6 +22,9 @@ interface TestResource extends RecordingClient {
   Kind getKind();
 
   String getName();
+
+  /** Returns a client of the finished copy {@code copyName}, which expects the writes so far. */
+  TestResource openCopy(GatewayClient gateway, String copyName) throws IOException;
 
   /** Writes incompressible data, and fails unless the write is acknowledged. */
   void writeData(int sizeBytes) throws IOException;

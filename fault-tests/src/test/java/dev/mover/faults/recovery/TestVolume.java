@@ -31,6 +31,19 @@ final class TestVolume implements TestResource {
     uri = URI.create(gateway.attachVolume(name).nbdUri());
   }
 
+  private TestVolume(GatewayClient gateway, String name, TestVolume original) {
+    this.name = name;
+    uri = URI.create(gateway.attachVolume(name).nbdUri());
+    original.acknowledgedExtents.forEach(
+        (offset, data) -> acknowledgedExtents.put(offset, data.clone()));
+    nextOffset = original.nextOffset;
+  }
+
+  @Override
+  public synchronized TestVolume openCopy(GatewayClient gateway, String copyName) {
+    return new TestVolume(gateway, copyName, this);
+  }
+
   synchronized void attachAgain(GatewayClient gateway) {
     uri = URI.create(gateway.attachVolume(name).nbdUri());
   }

@@ -19,12 +19,13 @@ import dev.mover.gateway.api.move.MoveRoutes;
 import dev.mover.gateway.api.request.ApiRoute;
 import dev.mover.gateway.api.resource.CreateRoutes;
 import dev.mover.gateway.api.resource.FeedRoutes;
+import dev.mover.gateway.api.resource.ForkRoutes;
 import dev.mover.gateway.api.resource.ListingRoutes;
 import dev.mover.gateway.api.resource.MetadataRoutes;
 import dev.mover.gateway.api.resource.NbdEndpoint;
 import dev.mover.gateway.api.resource.PurgeRoutes;
-import dev.mover.gateway.api.resource.RepositoryRenamer;
 import dev.mover.gateway.api.resource.ResourceCreator;
+import dev.mover.gateway.api.resource.ResourceRenamer;
 import dev.mover.gateway.api.resource.ResourceWriteRoutes;
 import dev.mover.gateway.api.sweep.SweepRoutes;
 import dev.mover.gateway.auth.Authorizer;
@@ -59,11 +60,12 @@ public record ApiRoutes(
     AuditRecorder recorder = audit.withReplicator(new AuditReplicator(client, topology));
     return Stream.of(
             new CreateRoutes(new ResourceCreator(directory, topology), router).getRoutes(),
+            new ForkRoutes(directory, topology, router).getRoutes(),
             new ListingRoutes(directory, topology).getRoutes(),
             new ResourceWriteRoutes(
                     directory, topology, recorder, authorizer, authors, router, tokens, nbdEndpoint)
                 .getRoutes(),
-            new RepositoryRenamer(directory, topology, router).getRoutes(),
+            new ResourceRenamer(directory, topology, router).getRoutes(),
             new MetadataRoutes(topology, recorder, authorizer, authors, router).getRoutes(),
             new PurgeRoutes(directory, topology, recorder, coordinators).getRoutes(),
             new FeedRoutes(directory, topology).getRoutes(),

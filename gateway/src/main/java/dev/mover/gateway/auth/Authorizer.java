@@ -44,6 +44,12 @@ public final class Authorizer {
     if (claims.coversName(name) && found.isPresent() && found.get().getSpec().getKind() != kind) {
       found = catalog.refreshByName(name); // The cache may hold a former owner of the name.
     }
+    return requireKind(found, claims, kind, name);
+  }
+
+  private static ResourceRoute requireKind(
+      Optional<ResourceRoute> found, Claims claims, ResourceKind kind, String name)
+      throws HttpError {
     return found
         .filter(resource -> resource.getSpec().getKind() == kind)
         .orElseThrow(
@@ -54,6 +60,12 @@ public final class Authorizer {
                             Ascii.toLowerCase(kind.name()),
                             name,
                             claims.coversName(name) ? "" : ", or the token does not cover it")));
+  }
+
+  /** Like {@link #resolveName} for the name of {@code cached}, but asks the directory. */
+  public ResourceRoute resolveCurrentName(Claims claims, ResourceRoute cached) throws IOException {
+    ResourceKind kind = cached.getSpec().getKind();
+    return requireKind(catalog.refreshByName(cached.getName()), claims, kind, cached.getName());
   }
 
   /** Storage refuses a former owner of the name, which the cache may still hold. */

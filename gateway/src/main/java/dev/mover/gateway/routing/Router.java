@@ -241,16 +241,20 @@ public final class Router implements ResourceAccess {
   }
 
   /** Attaches a volume, which fences its previous attachment. */
-  public Attributes attachVolume(String resourceId) throws IOException {
-    WriteRequest.Builder request = createFenceRequest(WriteRequest.Operation.ATTACH);
-    return Attributes.parseFrom(commitWrite(resourceId, request, output -> {}).getOutcome());
+  public Attributes attachVolume(ResourceRoute volume) throws IOException {
+    WriteRequest.Builder request =
+        createFenceRequest(WriteRequest.Operation.ATTACH).setExpectedName(volume.getName());
+    return Attributes.parseFrom(commitWrite(volume.getId(), request, output -> {}).getOutcome());
   }
 
   /** Attaches a volume for an import, which fences a client only if {@code isForced}. */
-  public Attributes attachForImport(String resourceId, boolean isForced) throws IOException {
+  public Attributes attachForImport(ResourceRoute volume, boolean isForced) throws IOException {
     WriteRequest.Builder request =
-        createFenceRequest(WriteRequest.Operation.ATTACH).setIsImport(true).setIsForced(isForced);
-    return Attributes.parseFrom(commitWrite(resourceId, request, output -> {}).getOutcome());
+        createFenceRequest(WriteRequest.Operation.ATTACH)
+            .setExpectedName(volume.getName())
+            .setIsImport(true)
+            .setIsForced(isForced);
+    return Attributes.parseFrom(commitWrite(volume.getId(), request, output -> {}).getOutcome());
   }
 
   /** Closes or reopens a resource, and returns its copy's record after the write. */

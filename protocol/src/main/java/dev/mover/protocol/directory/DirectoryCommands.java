@@ -93,6 +93,7 @@ public final class DirectoryCommands {
   /** Returns whether {@code command} is an operator's request that a coordinator must act on. */
   public static boolean changesCoordinatorWork(DirectoryCommand command) {
     return (command.hasBeginMove() && command.getBeginMove().getDrainId().isEmpty())
+        || !command.getReserveName().getForkSourceId().isEmpty()
         || command.hasReleaseMove()
         || command.hasCancelMove()
         || command.hasDeclareLost()

@@ -116,7 +116,7 @@ final class DirectoryQueries {
     Stream<ResourceRecord> resources =
         switch (subset) {
           case ALL -> scan(tables.resources, "", query, page);
-          case RESERVED, CLOSED, RENAMING, WITH_LEFTOVER_COPIES ->
+          case RESERVED, FORKING, CLOSED, RENAMING, WITH_LEFTOVER_COPIES ->
               scan(tables.resourceIndex, IndexKeys.getSubsetPrefix(subset), query, page)
                   .map(tables.resources::get);
           case SUBSET_UNSPECIFIED, UNRECOGNIZED ->

@@ -177,8 +177,10 @@ public final class DirectoryStateMachine {
   private void dispatch(DirectoryCommand command) throws GuardException {
     switch (command.getOperationCase()) {
       case RESERVE_NAME -> resources.reserveName(command);
-      case COMMIT_CREATE -> resources.commitCreate(command.getCommitCreate().getResourceId());
-      case ABORT_CREATE -> resources.abortCreate(command.getAbortCreate().getResourceId());
+      case COMMIT_CREATE -> resources.commitCreate(command.getCommitCreate());
+      case ABORT_CREATE ->
+          resources.abortCreate(
+              command.getAbortCreate().getResourceId(), command.getAbortCreate().getReason());
       case SET_CLOSED -> resources.setClosed(command);
       case BEGIN_RENAME -> renames.beginRename(command);
       case COMMIT_RENAME -> renames.commitRename(command);

@@ -50,7 +50,12 @@ final class IndexKeys {
   static List<String> listKeys(ResourceRecord resource) {
     List<String> keys = new ArrayList<>();
     switch (resource.getState()) {
-      case RESERVED -> keys.add(getSubsetPrefix(Subset.RESERVED) + resource.getId());
+      case RESERVED -> {
+        keys.add(getSubsetPrefix(Subset.RESERVED) + resource.getId());
+        if (resource.hasFork()) {
+          keys.add(getSubsetPrefix(Subset.FORKING) + resource.getId());
+        }
+      }
       case LIVE -> {
         keys.add(getNamespaceKey(resource.getRoute().getNamespace(), resource.getName()));
         if (!resource.getPendingName().isEmpty()) {

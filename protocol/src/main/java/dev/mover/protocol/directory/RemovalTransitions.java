@@ -162,7 +162,7 @@ final class RemovalTransitions {
       tables.settledResources.put(settlementKey, drop.getSettlement());
     }
     if (resource.getState() == ResourceRecord.State.RESERVED && !copies.isEmpty()) {
-      resources.abortCreate(resource.getId());
+      resources.abortCreate(resource.getId(), "namespace " + namespace + " is lost");
       return;
     }
     for (CopyLocation copy : copies) {

@@ -72,7 +72,8 @@ final class RenameTransitions {
         reserveNames(updated, Resources::isOldCopy, List.of(resource.getName()));
       }
       tables.putResource(updated);
-      tables.appendEvent(command, "repository.rename", resource.getName(), "to " + newName);
+      tables.appendEvent(
+          command, Resources.formatAction(resource, "rename"), resource.getName(), "to " + newName);
     }
   }
 
@@ -136,7 +137,8 @@ final class RenameTransitions {
           setPendingName(resource, newName, tables.getEpochFloor()).setName(newName);
       reserveNames(updated, Resources::isOldCopy, List.of(resource.getName()));
       tables.putResource(updated);
-      tables.appendEvent(command, "repository.rename", resource.getName(), "to " + newName);
+      tables.appendEvent(
+          command, Resources.formatAction(resource, "rename"), resource.getName(), "to " + newName);
     }
   }
 

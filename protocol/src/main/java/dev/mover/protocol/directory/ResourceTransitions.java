@@ -94,27 +94,56 @@ final class ResourceTransitions {
             .setRoute(route)
             .setLastEpoch(route.getEpoch())
             .setCreatedAtMillis(command.getTimeMillis());
+    if (command.getFeatureLevel() >= FeatureLevel.RELEASE_0_4
+        && !reserve.getForkSourceId().isEmpty()) {
+      beginFork(command, resource);
+    }
     Resources.putCopy(resource, route, Role.CURRENT, "");
     tables.putResource(resource);
     drainProgress.markChanged(route.getNamespace());
   }
 
-  void commitCreate(String resourceId) throws GuardException {
-    ResourceRecord resource = requireResource(resourceId);
+  private void beginFork(DirectoryCommand command, ResourceRecord.Builder fork)
+      throws GuardException {
+    ResourceRecord source = requireResource(command.getReserveName().getForkSourceId());
+    require(
+        Resources.isLive(source),
+        "%s is %s and cannot be copied",
+        source.getName(),
+        source.getState());
+    require(
+        !source.getClosed(),
+        "%s is deleted or closed; restore or reopen it first",
+        source.getName());
+    fork.getForkBuilder().setSourceId(source.getId()).setSourceName(source.getName());
+    tables.appendEvent(
+        command, Resources.formatAction(source, "copy"), source.getName(), "to " + fork.getName());
+  }
+
+  void commitCreate(DirectoryCommand.CommitCreate commit) throws GuardException {
+    ResourceRecord resource = requireResource(commit.getResourceId());
     if (resource.getState() == State.RESERVED) {
-      tables.putResource(resource.toBuilder().setState(State.LIVE));
+      ResourceRecord.Builder updated = resource.toBuilder().setState(State.LIVE);
+      if (resource.hasFork() && commit.hasForkPoint()) {
+        updated.getForkBuilder().setPoint(commit.getForkPoint());
+      }
+      tables.putResource(updated);
     } else {
       require(
           Resources.wasCommitted(resource), "the creation of %s was aborted", resource.getName());
     }
   }
 
-  void abortCreate(String resourceId) throws GuardException {
+  void abortCreate(String resourceId, String reason) throws GuardException {
     ResourceRecord resource = requireResource(resourceId);
     require(
         !Resources.wasCommitted(resource), "the creation of %s is committed", resource.getName());
     if (resource.getState() == State.RESERVED) {
-      removeCopy(resource, resource.getCopies(0));
+      ResourceRecord.Builder updated = resource.toBuilder();
+      if (resource.hasFork()) {
+        updated.getForkBuilder().setFailureReason(reason);
+      }
+      removeCopy(updated.build(), resource.getCopies(0));
     }
   }
 
@@ -272,7 +301,10 @@ final class ResourceTransitions {
 
   private static String describeConflict(ResourceRecord owner) {
     if (owner.getState() == State.RESERVED) {
-      return "name " + owner.getName() + " is reserved by an unfinished create";
+      return "name "
+          + owner.getName()
+          + " is reserved by an unfinished "
+          + (owner.hasFork() ? "copy" : "create");
     }
     if (owner.getState() == State.PURGED || owner.getClosed()) {
       return "name "

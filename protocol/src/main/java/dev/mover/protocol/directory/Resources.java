@@ -4,6 +4,7 @@ import dev.mover.protocol.CopyLocation;
 import dev.mover.protocol.CopyLocation.Role;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryCommand.SetClosed;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.ResourceRoute;
@@ -105,6 +106,16 @@ public final class Resources {
         .toList();
   }
 
+  /** Returns the command that ends the creation of a resource whose first copy was activated. */
+  public static DirectoryCommand.Builder createCommit(CopyRecord firstCopy) {
+    DirectoryCommand.Builder command = DirectoryCommand.newBuilder();
+    command.getCommitCreateBuilder().setResourceId(firstCopy.getId().getResourceId());
+    if (firstCopy.hasForkPoint()) {
+      command.getCommitCreateBuilder().setForkPoint(firstCopy.getForkPoint());
+    }
+    return command;
+  }
+
   /** Returns the fields that a gateway caches. Only a LIVE resource has a usable route. */
   public static ResourceRoute toRoute(ResourceRecord resource) {
     return ResourceRoute.newBuilder()
@@ -120,6 +131,11 @@ public final class Resources {
   /** Returns whether {@code resource} has ever been LIVE, which gave it its first revision. */
   public static boolean wasCommitted(ResourceRecord resource) {
     return resource.getRevision() != 0;
+  }
+
+  /** Returns the audit log's name of {@code verb}, such as {@code volume.rename}. */
+  static String formatAction(ResourceRecord resource, String verb) {
+    return ResourceNames.normalize(resource.getSpec().getKind().name()) + "." + verb;
   }
 
   public static boolean isLive(ResourceRecord resource) {

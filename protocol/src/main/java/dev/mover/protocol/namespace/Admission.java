@@ -97,9 +97,21 @@ public final class Admission {
       return new Refused(Status.RETRY);
     }
     Status status = checkAttributes(copy.getAttributes(), request);
+    if (status == Status.OK && isForbiddenInSnapshot(copy, request)) {
+      status = Status.INVALID;
+    }
     return status == Status.OK
         ? new Accepted(computeAttributes(copy, request, nowMillis))
         : new Refused(status);
+  }
+
+  /** Returns whether {@code request} would change the content of a read-only resource. */
+  public static boolean isForbiddenInSnapshot(CopyRecord copy, WriteRequest request) {
+    return copy.getSpec().getReadOnly()
+        && switch (request.getOperation()) {
+          case CLOSE, REOPEN, RENAME -> false;
+          case CONTENT, ATTACH, OPEN_SESSION, UNRECOGNIZED -> true;
+        };
   }
 
   /** Returns whether the destination of a move may own the resource. See HoldClients. */

@@ -140,7 +140,11 @@ public final class BackupState {
         && command.getPurge().getEpochFloor() < floor) {
       return Optional.of("Purge is from before the directory's rebuild or recovery");
     }
-    if (floor == 0 || !(command.hasCreate() || command.hasStage() || command.hasPin())) {
+    if (floor == 0
+        || !(command.hasCreate()
+            || command.hasStageFork()
+            || command.hasStage()
+            || command.hasPin())) {
       return Optional.empty();
     }
     long epoch = command.hasPin() ? command.getPin().getMoveEpoch() : command.getCopy().getEpoch();

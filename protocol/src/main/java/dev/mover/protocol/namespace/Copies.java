@@ -99,6 +99,11 @@ public final class Copies {
         Math.max(copy.getPinEpoch(), copy.getAbortedEpoch()));
   }
 
+  /** Returns whether the copy is a fork that has no content of its own yet. */
+  public static boolean isUnfinishedFork(CopyRecord copy) {
+    return copy.getState() == CopyState.STAGING && copy.hasForkPoint();
+  }
+
   /** Returns whether a majority durably holds this STAGING copy at its recorded version. */
   public static boolean isVerified(CopyRecord copy) {
     return copy.getState() == CopyState.STAGING && !copy.getDigest().isEmpty();

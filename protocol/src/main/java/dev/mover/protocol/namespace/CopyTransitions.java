@@ -18,6 +18,7 @@ import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.Digest;
 import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.ForkPoint;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.ReplicaReport;
 import dev.mover.protocol.ResourceKind;
@@ -36,6 +37,7 @@ import java.util.Set;
  *              while STAGING: unverified ─Verify→ verified ─Restage→ unverified
  *              verified ─[FastForward]─Recover→ ACTIVE, once the source's namespace is declared lost
  * lifetime     ABSENT ─Create→ ACTIVE ─Purge→ DELETED
+ * fork         ABSENT ─StageFork→ STAGING ─[Restage]─FinishFork→ ACTIVE
  * recovery     STAGING | ACTIVE | PAUSED | SEALED ─Supersede→ RETIRED
  * </pre>
  *
@@ -55,7 +57,8 @@ final class CopyTransitions {
 
   CommandResult applyCommand(NamespaceCommand command) {
     return switch (command.getOperationCase()) {
-      case CREATE -> applyCreate(dropUnsupportedFields(command));
+      case CREATE, STAGE_FORK -> applyCreate(dropUnsupportedFields(command));
+      case FINISH_FORK -> applyFinishFork(command.getFinishFork());
       case WRITE -> applyWrite(command.getWrite());
       case PIN -> applyPin(command);
       case EXPIRE_CHANGES -> applyExpireChanges(command.getExpireChanges().getMoveEpoch());
@@ -119,7 +122,12 @@ final class CopyTransitions {
   }
 
   private CommandResult applyCreate(NamespaceCommand command) {
-    NamespaceCommand.Create create = command.getCreate();
+    NamespaceCommand.Create create =
+        command.hasStageFork() ? command.getStageFork() : command.getCreate();
+    CopyRecord.Builder next =
+        command.hasStageFork()
+            ? enterState(STAGING).setForkPoint(ForkPoint.getDefaultInstance())
+            : enterState(ACTIVE);
     boolean isOutdated =
         command.getFeatureLevel() >= FeatureLevel.RELEASE_0_4
             && create.hasHistoryNumber()
@@ -129,7 +137,21 @@ final class CopyTransitions {
         isOutdated
             ? "Create is from before the namespace's recovery"
             : "Create needs a copy with no record",
-        setName(enterState(ACTIVE).setSpec(create.getSpec()), create.getName()));
+        setName(next.setSpec(create.getSpec()), create.getName()));
+  }
+
+  /**
+   * No restore replaces a replica at {@code minimum_replica_version} or later, so the replicas that
+   * the leader has counted still have {@code point}, however long a request was delayed.
+   */
+  private CommandResult applyFinishFork(ForkPoint point) {
+    return applyIf(
+        Copies.isUnfinishedFork(copy)
+            && !Admission.isHeld(copy)
+            && !point.getDigest().isEmpty()
+            && Copies.retainsReplica(copy, point.getVersion()),
+        "FinishFork needs a STAGING fork that is not held, and the version of retained replicas",
+        activateCopy().setVersion(point.getVersion()).setForkPoint(point));
   }
 
   private CommandResult applyWrite(NamespaceCommand.Write write) {

@@ -225,7 +225,7 @@ public final class NamespaceStateMachine {
     CopyId id = record.getId();
     if (command.hasCreate() || command.hasVerify()) {
       putReceipts(record, command.getVerify().getReceipts());
-    } else if (command.hasFastForward()) {
+    } else if (command.hasFastForward() || command.hasFinishFork()) {
       putReceipts(
           record, ReceiptHistory.newBuilder().setEvictedVersion(record.getVersion()).build());
     } else if (command.hasWrite() || command.hasAppend()) {

@@ -44,6 +44,7 @@ import java.util.stream.Stream;
  * the activated one with the highest epoch                         CURRENT
  * STAGING, and the current copy is pinned or sealed                STAGING  open
  * any other STAGING: it is aborted, or can never pin    Discard    ABORTED  ABORTED
+ * a STAGING fork                                        Discard
  * any other activated one                               Supersede  OLD      committed
  * </pre>
  */
@@ -419,7 +420,7 @@ public final class ReconciliationPlanner {
   private Optional<Route> findDestination(Route route) {
     CopyRecord source = getRecord(route);
     return listRoutes().stream()
-        .filter(other -> getRecord(other).getState() == CopyState.STAGING)
+        .filter(other -> isMoveDestination(getRecord(other)))
         .filter(other -> getRecord(other).getPredecessor().equals(route) && !isPurged(route))
         .filter(
             other ->
@@ -428,6 +429,10 @@ public final class ReconciliationPlanner {
                         && (source.getState() == CopyState.ABSENT
                             || Copies.isPinnedBy(source, other.getEpoch()))))
         .max(EPOCH_ORDER);
+  }
+
+  private static boolean isMoveDestination(CopyRecord copy) {
+    return copy.getState() == CopyState.STAGING && !copy.hasForkPoint();
   }
 
   private List<Route> listRoutes() {
@@ -447,7 +452,7 @@ public final class ReconciliationPlanner {
     return Stream.concat(
         listed.hasRoute() ? Stream.of(listed.getRoute()) : Stream.empty(),
         records.values().stream()
-            .filter(copy -> copy.getState() == CopyState.STAGING || copy.hasSuccessor())
+            .filter(copy -> isMoveDestination(copy) || copy.hasSuccessor())
             .map(copy -> copy.hasSuccessor() ? copy.getSuccessor() : copy.getPredecessor()));
   }
 

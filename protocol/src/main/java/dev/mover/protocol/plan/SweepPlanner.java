@@ -5,7 +5,6 @@ import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryCommand.AbortCreate;
-import dev.mover.protocol.DirectoryCommand.CommitCreate;
 import dev.mover.protocol.DirectoryCommand.RecordDeleted;
 import dev.mover.protocol.DirectoryCommand.SetClosed;
 import dev.mover.protocol.FeatureLevel;
@@ -104,8 +103,10 @@ record SweepPlanner(
   private Plan planReservation(CopyAddress address, CopyRecord copy) {
     DirectoryCommand.Builder command = DirectoryCommand.newBuilder();
     if (Copies.wasActivated(copy)) {
-      return Plan.updateDirectory(
-          command.setCommitCreate(CommitCreate.newBuilder().setResourceId(resource.getId())));
+      return Plan.updateDirectory(Resources.createCommit(copy));
+    }
+    if (Copies.isUnfinishedFork(copy)) {
+      return new Plan.Wait("being copied from " + resource.getFork().getSourceName());
     }
     return switch (copy.getState()) {
       case DELETED ->

@@ -47,6 +47,7 @@ import java.util.stream.Gatherers;
  * an open move from the copy       HoldClients, Discard of the destination, Abort or Supersede
  * no move for the copy's pin       Abort
  * no longer a STAGING copy         Discard
+ * a STAGING fork as created        FinishFork, or HoldClients if it lacks the fork point
  * no longer a current copy         HoldClients
  * a closed copy                    HoldClients until the directory has the history number
  * nothing: it does not answer      HoldClients if any other namespace has a later copy
@@ -91,6 +92,8 @@ public final class NamespaceReconciler {
   /** Returns whether {@code command} could act on lost entries if it preceded the SealCheck. */
   public static boolean needsSealCheck(NamespaceCommand command) {
     return command.hasCreate()
+        || command.hasStageFork()
+        || command.hasFinishFork()
         || command.hasSeal()
         || command.hasActivate()
         || command.hasPurge()
@@ -174,7 +177,7 @@ public final class NamespaceReconciler {
         ResourceRecord resource =
             resourcesById.getOrDefault(
                 copy.getId().getResourceId(), ResourceRecord.getDefaultInstance());
-        compareCopy(copy, resource, callsDestinations);
+        compareCopy(repeatFinishFork(copy, resource), resource, callsDestinations);
       }
     }
   }
@@ -206,9 +209,26 @@ public final class NamespaceReconciler {
       } else if (held.getUnconfirmedMoveEpoch() == destination.get().getEpoch()) {
         endMove(held, resource, destination.get());
       }
+    } else if (Copies.isUnfinishedFork(copy) && Resources.wasCommitted(resource)) {
+      holdCopy(copy);
     } else if (!copy.hasSuccessor()) {
       releaseCopy(copy, resource, copy.getPinEpoch());
     }
+  }
+
+  /** Another transfer would give the fork the content of a later instant. */
+  private CopyRecord repeatFinishFork(CopyRecord copy, ResourceRecord resource) throws IOException {
+    if (!Copies.isUnfinishedFork(copy)
+        || !resource.getFork().hasPoint()
+        || findRole(copy, resource).isEmpty()) {
+      return copy;
+    }
+    setHold(copy, 0);
+    return environment.proposeCommand(
+        NamespaceCommand.newBuilder()
+            .setCopy(copy.getId())
+            .setFinishFork(resource.getFork().getPoint())
+            .build());
   }
 
   /**

@@ -154,6 +154,14 @@ public final class WriteService {
         || verdict.equals(new Admission.Refused(AccessResponse.Status.RECEIPT_EVICTED))) {
       return Optional.of(AccessResponses.fromVerdict(verdict, record));
     }
+    if (verdict.equals(new Admission.Refused(AccessResponse.Status.INVALID))
+        && Admission.isForbiddenInSnapshot(record, request)) {
+      return Optional.of(
+          AccessResponses.create(
+              AccessResponse.Status.INVALID,
+              record,
+              record.getAttributes().getName() + " is a read-only copy; write to a copy of it"));
+    }
     if (request.getCredential().getExpiresAtMillis() < nowMillis) {
       return Optional.of(
           createRetry(record, "the write credential expired").toBuilder()

@@ -3,6 +3,7 @@ package dev.mover.storage.access;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.mover.protocol.CopyId;
+import dev.mover.protocol.CopyRecord;
 import dev.mover.storage.replica.Replica;
 import java.time.Duration;
 
@@ -11,9 +12,22 @@ public final class WriterThrottle {
   private final Cache<CopyId, Limit> limits =
       CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(5)).build();
 
-  private record Limit(long bytesPerSecond, WriteSchedule schedule) {}
+  private record Limit(long bytesPerSecond, boolean needsPin, WriteSchedule schedule) {
+    boolean isInForce(CopyRecord record) {
+      return !needsPin || record.getPinEpoch() != 0;
+    }
+  }
 
   public void setLimit(CopyId id, long bytesPerSecond) {
+    putLimit(id, bytesPerSecond, /* needsPin= */ true);
+  }
+
+  /** The source of a fork is not pinned, so only the lapse ends this limit. */
+  public void setForkLimit(CopyId id, long bytesPerSecond) {
+    putLimit(id, bytesPerSecond, /* needsPin= */ false);
+  }
+
+  private void putLimit(CopyId id, long bytesPerSecond, boolean needsPin) {
     limits
         .asMap()
         .compute(
@@ -21,18 +35,18 @@ public final class WriterThrottle {
             (key, previous) ->
                 new Limit(
                     bytesPerSecond,
+                    needsPin,
                     previous != null ? previous.schedule() : new WriteSchedule(System.nanoTime())));
   }
 
   /** Delays a write of {@code byteCount} bytes until its scheduled time or the end of the move. */
   void delayWrite(Replica replica, long byteCount, boolean hasPayloads, Duration overlapWait)
       throws InterruptedException {
-    Limit limit =
-        replica.getRecord().getPinEpoch() == 0 ? null : limits.getIfPresent(replica.getId());
-    if (limit != null) {
+    Limit limit = limits.getIfPresent(replica.getId());
+    if (limit != null && limit.isInForce(replica.getRecord())) {
       long costNanos = (long) (byteCount * 1e9 / limit.bytesPerSecond());
       replica.awaitRecord(
-          record -> record.hasSuccessor() || record.getPinEpoch() == 0,
+          record -> record.hasSuccessor() || !limit.isInForce(record),
           hasPayloads
               ? limit.schedule().schedulePayloadWrite(costNanos, System.nanoTime())
               : limit.schedule().scheduleInlineWrite(costNanos, System.nanoTime(), overlapWait));

@@ -12,7 +12,6 @@ import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.NamespaceCommand;
-import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.protocol.RestoreProgress;
@@ -75,6 +74,12 @@ public final class CommandService {
     NamespaceCommand.Builder command = prepareCommand(request);
     switch (request.getOperationCase()) {
       case CREATE -> checkSpec(request.getCreate().getSpec());
+      case STAGE_FORK -> {
+        checkSpec(request.getStageFork().getSpec());
+        checkValid(
+            command.getFeatureLevel() >= FeatureLevel.RELEASE_0_4,
+            "a copy needs every member of the namespace to be upgraded");
+      }
       case PIN, STAGE, SEAL, ACTIVATE, RETIRE -> {
         return seals.isBusySeal(command)
             ? seals.sealBusyCopy(command)
@@ -110,6 +115,7 @@ public final class CommandService {
           VERIFY,
           APPEND,
           FAST_FORWARD,
+          FINISH_FORK,
           HOLD_CLIENTS,
           MARK_CLOSED_BEFORE_RECOVERY,
           RECORD_SEAL_CHECK,
@@ -285,14 +291,14 @@ public final class CommandService {
     RestoreRequest request =
         RestoreRequest.newBuilder()
             .setCopy(id)
-            .setPeer(getMember(catchUp.senderId()))
+            .setPeer(group.getMember(catchUp.senderId()))
             .setMinimumVersion(catchUp.version())
             .build();
     RestoreProgress progress =
         group
             .getClient()
             .call(
-                getMember(catchUp.receiverId()).getAddress(),
+                group.getMember(catchUp.receiverId()).getAddress(),
                 PeerMethods.RESTORE_REPLICA,
                 request,
                 NamespaceGroup.CALL_TIMEOUT);
@@ -304,16 +310,6 @@ public final class CommandService {
             progress.getFinished() && !progress.getFailure().isEmpty()
                 ? ": " + progress.getFailure()
                 : "");
-  }
-
-  private NodeAddress getMember(String nodeId) throws RpcException {
-    return group.getStatus().members().stream()
-        .filter(member -> member.getNodeId().equals(nodeId))
-        .findAny()
-        .orElseThrow(
-            () ->
-                new RpcException(
-                    RpcException.Status.UNAVAILABLE, "node " + nodeId + " is no longer a member"));
   }
 
   private InspectResponse inspectCopy(CopyId id) throws IOException {

@@ -63,6 +63,16 @@ public final class NamespaceGroup {
   }
 
   /** Returns the members other than this node. */
+  public NodeAddress getMember(String nodeId) throws RpcException {
+    return getStatus().members().stream()
+        .filter(member -> member.getNodeId().equals(nodeId))
+        .findAny()
+        .orElseThrow(
+            () ->
+                new RpcException(
+                    RpcException.Status.UNAVAILABLE, "node " + nodeId + " is no longer a member"));
+  }
+
   public List<NodeAddress> getPeers() {
     return getStatus().members().stream()
         .filter(member -> !member.getNodeId().equals(nodeId))

@@ -152,6 +152,7 @@ final class ChangeApplier {
     try {
       state.checkUsable();
       CopyStore store = files.openOrCreateStore(getPendingBaseVersion());
+      files.checkForkPoint(store);
       long version = store.getVersionedDigest().version();
       boolean isSpaceChecked =
           version < targetVersion
@@ -192,6 +193,7 @@ final class ChangeApplier {
       files.saveDirectoryIfUnopenable();
     }
     CopyStore store = files.openOrCreateStore(redoBaseVersion);
+    files.checkForkPoint(store);
     if (store.getVersionedDigest().version() < redoBaseVersion) {
       throw state.createUnavailable("the log has no change up to version " + redoBaseVersion);
     }

@@ -319,7 +319,12 @@ public final class Replica {
   void advance(CopyRecord nextRecord, List<Change> changes) {
     applier.addChanges(changes);
     boolean hasNewVersion = nextRecord.getVersion() != getRecord().getVersion();
+    boolean finishesFork = Copies.isUnfinishedFork(getRecord()) && Copies.isCurrent(nextRecord);
     state.advanceRecord(nextRecord, changes);
+    if (finishesFork) {
+      // This finds a replica that is absent, or has another version.
+      applyTask.requestRun();
+    }
     writeGate.acceptRecord(nextRecord);
     if (nextRecord.getPinEpoch() == 0) {
       applier.getJournal().clear();

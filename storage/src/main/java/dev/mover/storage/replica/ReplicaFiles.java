@@ -217,6 +217,13 @@ final class ReplicaFiles {
     return openStore;
   }
 
+  /** See {@link ReplicaHistory#checkForkPoint}. */
+  void checkForkPoint(CopyStore openStore) throws ReplicaUnavailableException {
+    if (replica.getRecord().hasForkPoint()) {
+      replica.getRewriter().getHistory().checkForkPoint(openStore.getVersionedDigest());
+    }
+  }
+
   void flushStore(CopyStore openStore) throws ReplicaUnavailableException {
     long requiredVersion = openStore.getVersionedDigest().version();
     flushLock.lock();

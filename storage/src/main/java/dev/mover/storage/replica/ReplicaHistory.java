@@ -1,8 +1,10 @@
 package dev.mover.storage.replica;
 
+import dev.mover.protocol.ForkPoint;
 import dev.mover.protocol.replica.ReplicaFault;
 import dev.mover.protocol.replica.ReplicaState;
 import dev.mover.storage.spi.CopyStore;
+import dev.mover.storage.spi.VersionedDigest;
 import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * advance the record to them. Thread-safe.
  */
 public final class ReplicaHistory {
-  static final String INVALID_REASON = "it may hold writes that a forced recovery has lost";
+  static final String INVALID_REASON = "it may hold writes that its log lacks";
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaHistory.class);
 
   private final RestoreMarkers markers;
@@ -50,6 +52,53 @@ public final class ReplicaHistory {
         throw e;
       }
     };
+  }
+
+  /** Like {@link #trackRestore}, for content that the fork's log has not confirmed. */
+  public ReplicaRewriter.Restore trackForkRestore(ReplicaRewriter.Restore restore) {
+    return (format, directory, recheckExisting) -> {
+      markers.addMarker(replica.getId(), RestoreMarkers.FORK_TERM);
+      markers.updateMarker(replica.getId(), RestoreMarkers.FORK_TERM);
+      return restore.run(format, directory, recheckExisting);
+    };
+  }
+
+  /** Returns whether the files may hold writes of a fork's source that the fork lacks. */
+  boolean isUnconfirmed() {
+    return needsForkCheck() || isInvalid();
+  }
+
+  private boolean needsForkCheck() {
+    return markers.hasForkMarker(replica.getId());
+  }
+
+  /**
+   * Makes the replica of a finished fork unusable until its next restore, unless it is at the fork
+   * point. A member that the leader left out may have copied a later version of the source, and
+   * would skip the fork's first writes as a redo. Must precede each change and each read.
+   */
+  void checkForkPoint(VersionedDigest stored) throws ReplicaUnavailableException {
+    ForkPoint point = replica.getRecord().getForkPoint();
+    if (point.getDigest().isEmpty() || !needsForkCheck()) {
+      return;
+    }
+    try {
+      if (stored.version() == point.getVersion()
+          && stored.digest().toBytes().equals(point.getDigest())) {
+        markers.removeMarkerDurably(replica.getId());
+        return;
+      }
+      markers.updateMarker(replica.getId(), RestoreMarkers.INVALID_TERM);
+    } catch (IOException e) {
+      throw state.handleFlushFailure(e);
+    }
+    LOG.info(
+        "Replica {} is copied again, because it has version {}, but the fork began at {}",
+        replica.getPath(),
+        stored.version(),
+        point.getVersion());
+    recordFaultIfInvalid();
+    state.checkUsable();
   }
 
   /** Throws if files at {@code version} are ahead of the record and from an earlier history. */
@@ -89,7 +138,7 @@ public final class ReplicaHistory {
             ReplicaState current = replica.getState();
             return current.flushedVersion() != ReplicaState.NO_VERSION
                 && current.flushedVersion() <= current.record().getVersion()
-                && !isInvalid();
+                && !isUnconfirmed();
           });
     } catch (IOException e) {
       LOG.warn("Cannot delete the restore marker of {}: {}", replica.getPath(), e.toString());

@@ -2,6 +2,7 @@ package dev.mover.storage.replica;
 
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.replica.ReplicaState;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.ReadFallback;
@@ -62,9 +63,7 @@ public final class ReplicaReader {
   /** See {@link CopyStore#findResponseBaseVersion}. */
   public long findResponseBaseVersion(long version) {
     CopyStore store = files.findOpenStore();
-    return store == null || replica.getState().fault() != null
-        ? version
-        : store.findResponseBaseVersion(version);
+    return store == null || !isKnownToBeUsable() ? version : store.findResponseBaseVersion(version);
   }
 
   /**
@@ -78,11 +77,17 @@ public final class ReplicaReader {
     try {
       replica.recordUse();
       CopyStore store = files.findOpenStore();
-      return store != null && replica.getState().fault() == null
+      return store != null && isKnownToBeUsable()
           ? store.tryReadFromMemory(version, request)
           : Optional.empty();
     } finally {
       storeLock.releaseShared();
     }
+  }
+
+  private boolean isKnownToBeUsable() {
+    ReplicaState state = replica.getState();
+    return state.fault() == null
+        && !(state.record().hasForkPoint() && replica.getRewriter().getHistory().isUnconfirmed());
   }
 }

@@ -27,6 +27,9 @@ final class RestoreMarkers {
   /** The term of a replica that only a restore may use, because the log has lost its writes. */
   static final int INVALID_TERM = -1;
 
+  /** The term of a fork's replica that may have a later version of the source than the fork. */
+  static final int FORK_TERM = -2;
+
   private final ReplicaLayout layout;
   private final Path directory;
   private final Map<String, Integer> termsById = new ConcurrentHashMap<>();
@@ -67,11 +70,15 @@ final class RestoreMarkers {
     return Integer.valueOf(INVALID_TERM).equals(findTerm(id));
   }
 
+  boolean hasForkMarker(CopyId id) {
+    return Integer.valueOf(FORK_TERM).equals(findTerm(id));
+  }
+
   /** Returns whether a forced recovery lies between the replica's restore and {@code term}. */
   boolean isFromEarlierHistory(CopyId id, int term) {
     Integer restoreTerm = findTerm(id);
     return restoreTerm != null
-        && restoreTerm != INVALID_TERM
+        && restoreTerm >= 0
         && historyOfTerm.apply(term).startedAfter(restoreTerm);
   }
 

@@ -5,7 +5,6 @@ import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.GetChangesResponse;
 import dev.mover.protocol.NodeAddress;
-import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.transfer.BulkCopyOutcome;
 import dev.mover.protocol.transfer.BulkCopyProcedure;
 import dev.mover.protocol.transfer.MemberLags;
@@ -53,11 +52,10 @@ final class BulkCopyService implements TransferRound.BulkCopier {
     move.getConvergence().beginBulkCopy(source.getSizeBytes(), System.nanoTime());
     if (move.getPrimary().isEmpty() && source.getSizeBytes() <= MAX_TINY_COPY_BYTES) {
       // The leader has just opened its replica, which costs its disk more than sending the copy.
-      String namespace = replica.getRecord().getPredecessor().getNamespace();
-      move.setPrimary(namespaces.getClient(namespace).getLeaderAddress());
+      move.setPrimary(namespaces.getClient(move.getSourceNamespace()).getLeaderAddress());
     }
     BulkCopyProcedure procedure =
-        new BulkCopyProcedure(rankSenders(replica.getRecord()), move.getPrimary());
+        new BulkCopyProcedure(rankSenders(replica.getRecord(), move), move.getPrimary());
     while (procedure.findOutcome().isEmpty()) {
       move.setPrimary(procedure.getSenders().getFirst());
       try (SnapshotSessions sessions =
@@ -77,8 +75,8 @@ final class BulkCopyService implements TransferRound.BulkCopier {
     return procedure.findOutcome().orElseThrow();
   }
 
-  private List<String> rankSenders(CopyRecord record) {
-    List<NodeAddress> members = namespaces.getMembers(record.getPredecessor().getNamespace());
+  private List<String> rankSenders(CopyRecord record, InboundMove move) {
+    List<NodeAddress> members = namespaces.getMembers(move.getSourceNamespace());
     return relays
         .getSelector()
         .rankSenders(
@@ -92,7 +90,7 @@ final class BulkCopyService implements TransferRound.BulkCopier {
       throws IOException {
     OpenSnapshotRequest.Builder request =
         OpenSnapshotRequest.newBuilder()
-            .setCopy(Copies.getPredecessorId(replica.getRecord()))
+            .setCopy(move.getSourceCopy())
             .setMinimumVersion(source.getVersion())
             .setAwaitsRepair(true)
             .setAcceptsModifiedOldCopy(true)

@@ -9,6 +9,7 @@ import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.GetChangesResponse;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.ReceiptHistory;
+import dev.mover.protocol.namespace.Admission;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.namespace.ReclaimRules;
 import dev.mover.protocol.namespace.Remainders;
@@ -137,6 +138,9 @@ public final class ChangeFeed {
   private GetChangesResponse handleGetChanges(GetChangesRequest request)
       throws IOException, InterruptedException {
     group.checkLeader();
+    if (request.getForkRead() != GetChangesRequest.ForkRead.NO_FORK) {
+      return describeForkSource(request);
+    }
     Replica replica = replicas.findReplica(request.getCopy()).orElse(null);
     CopyRecord record = replica == null ? CopyRecord.getDefaultInstance() : replica.getRecord();
     if (replica != null && Copies.canRecoverFrom(record, request.getMoveEpoch())) {
@@ -166,6 +170,28 @@ public final class ChangeFeed {
       throw new RpcException(RpcException.Status.INVALID, "the move was sealed or aborted");
     }
     return changes;
+  }
+
+  /** A fork must contain each write that a read would see when its bulk copy begins. */
+  private GetChangesResponse describeForkSource(GetChangesRequest request) throws IOException {
+    boolean isBeginning = request.getForkRead() == GetChangesRequest.ForkRead.BEGIN;
+    if (isBeginning) {
+      group.getLog().awaitReadIndex();
+      state.requireSealCheck();
+    }
+    CopyRecord record = state.getRecords().getRecord(request.getCopy());
+    if (isBeginning && (!Copies.isCurrent(record) || Admission.isHeld(record))) {
+      throw new RpcException(
+          RpcException.Status.INVALID,
+          "the source is " + (Admission.isHeld(record) ? "held by a recovery" : record.getState()));
+    }
+    if (request.getWriterLimitBytesPerSecond() > 0) {
+      throttle.setForkLimit(request.getCopy(), request.getWriterLimitBytesPerSecond());
+    }
+    return GetChangesResponse.newBuilder()
+        .setVersion(record.getVersion())
+        .setSizeBytes(replicas.getReplica(request.getCopy()).getSizeBytes())
+        .build();
   }
 
   private GetChangesResponse readWithinLimit(GetChangesRequest request, Replica replica)

@@ -1,6 +1,7 @@
 package dev.mover.storage.transfer;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.GetChangesResponse;
 import dev.mover.protocol.TransferRoundRequest;
@@ -11,6 +12,7 @@ import dev.mover.rpc.RpcException;
 import dev.mover.rpc.client.GroupClient;
 import dev.mover.storage.peer.BandwidthLimit;
 import dev.mover.storage.peer.GetChangesRequest;
+import dev.mover.storage.peer.GetChangesRequest.ForkRead;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;
 
@@ -27,23 +29,44 @@ final class InboundMove {
   private final Convergence convergence = new Convergence();
   private volatile TransferRoundRequest request;
   private volatile long totalBytes;
+  private volatile long forkVersion;
   private volatile String primary = "";
 
   InboundMove(CopyRecord record, GroupClient sourceClient, TransferRoundRequest request) {
-    sourceNamespace = record.getPredecessor().getNamespace();
+    boolean isFork = record.hasForkPoint();
+    sourceNamespace =
+        isFork ? request.getForkSourceNamespace() : record.getPredecessor().getNamespace();
     this.sourceClient = sourceClient;
     this.request = request;
     this.changesRequest =
         GetChangesRequest.newBuilder()
-            .setCopy(Copies.getPredecessorId(record))
+            .setCopy(isFork ? request.getForkSource() : Copies.getPredecessorId(record))
             .setMoveEpoch(record.getId().getEpoch())
+            .setForkRead(isFork ? ForkRead.CONTINUE : ForkRead.NO_FORK)
             .build();
+  }
+
+  CopyId getSourceCopy() {
+    return changesRequest.getCopy();
+  }
+
+  String getSourceNamespace() {
+    return sourceNamespace;
+  }
+
+  /** Makes {@link #fetchSourceState} include every write that was acknowledged before this call. */
+  void beginFork() throws RpcException {
+    forkVersion =
+        callSource(createStateRequest().toBuilder().setForkRead(ForkRead.BEGIN).build())
+            .getVersion();
   }
 
   /** Asks the source for its version and size, and renews the limit on its writers. */
   @CanIgnoreReturnValue
   GetChangesResponse fetchSourceState() throws RpcException {
-    return callSource(createStateRequest());
+    GetChangesResponse source = callSource(createStateRequest());
+    // A deposed leader may answer with an earlier version.
+    return source.toBuilder().setVersion(Math.max(source.getVersion(), forkVersion)).build();
   }
 
   GetChangesResponse fetchChanges(long baseVersion, boolean includeReceipts, boolean isPaused)

@@ -91,13 +91,19 @@ final class RemoteSnapshot {
             Copies.isCurrent(replica.getRecord()) && !recheckExisting
                 ? format.restoreReversibly(directory, spec, source, spaceCheck)
                 : format.restore(directory, spec, source, recheckExisting);
+    boolean isUnconfirmedFork =
+        isSameCopy
+            ? Copies.isUnfinishedFork(snapshot.getRecord())
+            : replica.getRecord().hasForkPoint();
     ReplicaRewriter rewriter = replica.getRewriter();
     try {
       rewriter.restore(
           isSufficient,
           snapshot.getVersion(),
           source,
-          rewriter.getHistory().trackRestore(isSameCopy, restore));
+          isUnconfirmedFork
+              ? rewriter.getHistory().trackForkRestore(restore)
+              : rewriter.getHistory().trackRestore(isSameCopy, restore));
     } catch (CorruptCopyException e) {
       source.reportCorruption();
       throw e;

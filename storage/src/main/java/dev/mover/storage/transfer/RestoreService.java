@@ -169,13 +169,12 @@ public final class RestoreService {
           recordFailure("the restored replica is unavailable or outdated", false);
         }
       } catch (IOException e) {
-        LOG.info(
-            "Cannot copy {}: {}", Copies.formatId(Copies.getPredecessorId(record)), e.getMessage());
+        LOG.info("Cannot copy {}: {}", Copies.formatId(record.getId()), e.getMessage());
         synchronized (this) {
           progress.setSourceIsCorrupt(RemoteSnapshot.isCorruption(e));
         }
         recordFailure(
-            request.hasPeer()
+            request.hasPeer() || record.hasForkPoint()
                 ? String.valueOf(e.getMessage())
                 : "cannot copy from namespace %s: %s"
                     .formatted(record.getPredecessor().getNamespace(), e.getMessage()),
@@ -189,7 +188,7 @@ public final class RestoreService {
 
     /** Returns whether the move has been verified without this restore. */
     private boolean isLeftOut() {
-      return !request.hasPeer()
+      return (!request.hasPeer() || replica.getRecord().hasForkPoint())
           && ReplicaState.needsData(replica.getRecord(), /* hasDirectory= */ false);
     }
 
@@ -216,8 +215,8 @@ public final class RestoreService {
     private boolean isRetained(long replicaVersion) {
       // A delayed request for a peer's replica must not rewrite a copy that has been recovered.
       CopyRecord record = replica.getRecord();
-      return request.hasPeer()
-          ? replicaVersion >= request.getMinimumVersion() || !Copies.isVerified(record)
+      return (request.hasPeer() && !record.hasForkPoint())
+          ? (replicaVersion >= request.getMinimumVersion() || !Copies.isVerified(record))
           : Copies.retainsReplica(record, replicaVersion);
     }
 

@@ -33,6 +33,7 @@ public final class TransferRoundService {
   private final NamespaceLocator namespaces;
   private final DiskSpace diskSpace;
   private final SharedJobs<TransferRound> rounds = new SharedJobs<>();
+  private final SharedJobs<ForkRound> forkRounds = new SharedJobs<>();
   private final Cache<CopyId, InboundMove> moves =
       CacheBuilder.newBuilder().expireAfterAccess(Duration.ofMinutes(1)).build();
 
@@ -76,8 +77,10 @@ public final class TransferRoundService {
           .setFailureIsPermanent(true)
           .build();
     }
+    if (record.hasForkPoint()) {
+      return pollForkRound(replica, request);
+    }
     InboundMove move = updateMove(record, request);
-
     SharedJobs.Poll<TransferRound> poll =
         rounds.pollJob(
             id, () -> new TransferRound(group, bulkCopies, replica, move, request.getAppendOnly()));
@@ -125,6 +128,27 @@ public final class TransferRoundService {
   public BandwidthLimit getBandwidthLimit(CopyId id) {
     InboundMove move = moves.getIfPresent(id);
     return move == null ? BandwidthLimit.getDefaultInstance() : move.getBandwidthLimit();
+  }
+
+  private TransferRoundResponse pollForkRound(Replica replica, TransferRoundRequest request)
+      throws InterruptedException {
+    InboundMove move =
+        moves
+            .asMap()
+            .compute(
+                replica.getId(),
+                (_, previous) ->
+                    previous != null && previous.getSourceCopy().equals(request.getForkSource())
+                        ? previous
+                        : new InboundMove(
+                            replica.getRecord(),
+                            namespaces.getClient(request.getForkSourceNamespace()),
+                            request));
+    SharedJobs.Poll<ForkRound> poll =
+        forkRounds.pollJob(
+            replica.getId(), () -> new ForkRound(group, state, bulkCopies, replica, move));
+    TransferRoundResponse.Builder response = move.createResponse().setRecord(replica.getRecord());
+    return (poll.finished() ? response.mergeFrom(poll.job().getResult()) : response).build();
   }
 
   private InboundMove updateMove(CopyRecord record, TransferRoundRequest request) {

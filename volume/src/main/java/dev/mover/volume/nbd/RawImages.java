@@ -1,5 +1,6 @@
 package dev.mover.volume.nbd;
 
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.tls.TlsTrust;
@@ -36,7 +37,7 @@ public final class RawImages {
     List<Extent> copyPrefix(long startOffset, long endOffset) throws IOException;
   }
 
-  /** Runs after the last read of an export, and throws to discard the image. */
+  /** Runs about once a second and after the last read of an export, and throws to discard it. */
   @FunctionalInterface
   public interface ExportCheck {
     void checkExport() throws IOException;
@@ -109,8 +110,16 @@ public final class RawImages {
         NbdClient client = NbdClient.connect(nbdUri, trust)) {
       long volumeBytes = client.getSizeBytes();
       file.setSizeBytes(volumeBytes);
+      RateLimiter checkRate = RateLimiter.create(1);
       long receivedBytes =
-          copy.copySegments(volumeBytes, (start, end) -> exportPrefix(file, client, start, end));
+          copy.copySegments(
+              volumeBytes,
+              (start, end) -> {
+                if (checkRate.tryAcquire()) {
+                  check.checkExport();
+                }
+                return exportPrefix(file, client, start, end);
+              });
       check.checkExport();
       DurableFiles.sync(List.of(temporaryFile));
       Files.move(temporaryFile, image);

@@ -1,5 +1,6 @@
 package dev.mover.gateway.api.client;
 
+import com.google.common.base.Ascii;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
@@ -10,6 +11,7 @@ import dev.mover.protocol.AuditEvent;
 import dev.mover.protocol.ClusterView;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryResult;
+import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.rpc.RpcException;
 import java.io.IOException;
@@ -59,6 +61,20 @@ public final class DirectoryCalls {
   public static ResourceRecord getResource(DirectoryClient directory, String name)
       throws IOException {
     return directory.findResourceByName(name).orElseThrow(() -> createNotFound(name));
+  }
+
+  public static ResourceRecord getResource(
+      DirectoryClient directory, String name, ResourceKind kind) throws IOException {
+    ResourceRecord resource = getResource(directory, name);
+    if (resource.getSpec().getKind() != kind) {
+      throw HttpError.notFound(
+          "'%s' is a %s, not a %s"
+              .formatted(
+                  name,
+                  Ascii.toLowerCase(resource.getSpec().getKind().name()),
+                  Ascii.toLowerCase(kind.name())));
+    }
+    return resource;
   }
 
   /** Call for an empty listing that is filtered by {@code namespace}, which may be empty. */

@@ -4,10 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Longs;
 import dev.mover.gateway.http.HttpError;
+import dev.mover.protocol.directory.ResourceNames;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The fields of a JSON object or a query, with errors that name the field. Null means absent. */
 public final class Parameters {
@@ -38,6 +40,16 @@ public final class Parameters {
 
   public String getString(String name) throws HttpError {
     return parseString(name, getRequired(name), MAX_STRING_LENGTH);
+  }
+
+  /** Returns a string that is valid as the name of a repository or a volume. */
+  public String getResourceName(String field) throws HttpError {
+    String name = getString(field);
+    Optional<String> violation = ResourceNames.findViolation(name);
+    if (violation.isPresent()) {
+      throw HttpError.invalidArgument(violation.get());
+    }
+    return name;
   }
 
   /** Returns "" if the field is absent. */

@@ -12,14 +12,12 @@ import dev.mover.protocol.Digest;
 import dev.mover.protocol.DirectoryCommand.ReserveName;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
-import dev.mover.protocol.directory.ResourceNames;
 import dev.mover.runtime.RandomIds;
 import dev.mover.volume.VolumeGeometry;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Creation of repositories and volumes, singly and in bulk. */
@@ -97,11 +95,7 @@ public final class CreateRoutes {
 
   private static ReserveName parseReservation(Parameters parameters, ResourceKind kind)
       throws HttpError {
-    String name = parameters.getString("name");
-    Optional<String> violation = ResourceNames.findViolation(name);
-    if (violation.isPresent()) {
-      throw HttpError.invalidArgument(violation.get());
-    }
+    String name = parameters.getResourceName("name");
     ResourceSpec.Builder spec = ResourceSpec.newBuilder().setKind(kind);
     if (kind == ResourceKind.VOLUME) {
       spec.setVolumeSizeBytes(parseVolumeSize(parameters)).setVolumeHashKey(generateHashKey());

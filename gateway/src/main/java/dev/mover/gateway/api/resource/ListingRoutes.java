@@ -6,7 +6,6 @@ import dev.mover.gateway.api.client.DirectoryCalls;
 import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.api.request.ApiRoute;
 import dev.mover.gateway.api.request.Page;
-import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.ResourceKind;
@@ -78,13 +77,7 @@ public final class ListingRoutes {
   private ResourceView showResource(ApiRequest request, ResourceKind kind) throws IOException {
     String name = request.parameters().getString("name");
     boolean includeReplicas = request.parameters().getBooleanOrDefault("replicas", true);
-    ResourceRecord resource = DirectoryCalls.getResource(directory, name);
-    ResourceKind actualKind = resource.getSpec().getKind();
-    if (actualKind != kind) {
-      throw HttpError.notFound(
-          "'%s' is a %s, not a %s"
-              .formatted(name, ResourceView.formatKind(actualKind), ResourceView.formatKind(kind)));
-    }
+    ResourceRecord resource = DirectoryCalls.getResource(directory, name, kind);
     return inspector.describeResource(resource, includeReplicas);
   }
 }

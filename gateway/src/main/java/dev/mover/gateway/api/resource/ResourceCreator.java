@@ -5,7 +5,6 @@ import dev.mover.gateway.api.client.DirectoryCalls;
 import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.CommandResult;
-import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryCommand.ReserveName;
@@ -98,6 +97,25 @@ public final class ResourceCreator {
 
   public List<Creation> createResources(ApiRequest request, List<ReserveName> reservations)
       throws IOException {
+    List<Creation> creations = reserveAndCreate(request, reservations);
+    executeStep(
+        creations,
+        creation ->
+            request
+                .createCommand()
+                .setCommitCreate(
+                    DirectoryCommand.CommitCreate.newBuilder()
+                        .setResourceId(creation.resource.getId())));
+    return creations;
+  }
+
+  /** Reserves and stages a fork. A coordinator fills and commits it. */
+  ResourceRecord beginFork(ApiRequest request, ReserveName reservation) throws IOException {
+    return reserveAndCreate(request, List.of(reservation)).getFirst().getResourceOrThrow();
+  }
+
+  private List<Creation> reserveAndCreate(ApiRequest request, List<ReserveName> reservations)
+      throws IOException {
     List<Creation> creations = reservations.stream().map(Creation::new).toList();
     Map<String, HttpError> failuresByNamespace = new ConcurrentHashMap<>();
     // Repeats only for a namespace with a recovery that the directory did not know of.
@@ -117,14 +135,6 @@ public final class ResourceCreator {
           });
     }
     Failpoints.reach("gateway.after-create");
-    executeStep(
-        creations,
-        creation ->
-            request
-                .createCommand()
-                .setCommitCreate(
-                    DirectoryCommand.CommitCreate.newBuilder()
-                        .setResourceId(creation.resource.getId())));
     return creations;
   }
 
@@ -154,27 +164,29 @@ public final class ResourceCreator {
     }
     // No history accepts -1: the copy of a committed create must exist already.
     boolean isReserved = resource.getState() == ResourceRecord.State.RESERVED;
-    NamespaceCommand command =
+    NamespaceCommand.Builder command =
         NamespaceCommand.newBuilder()
-            .setCopy(
-                CopyId.newBuilder()
-                    .setResourceId(resource.getId())
-                    .setEpoch(resource.getRoute().getEpoch()))
-            .setCreate(
-                NamespaceCommand.Create.newBuilder()
-                    .setSpec(resource.getSpec())
-                    .setName(resource.getName())
-                    .setHistoryNumber(isReserved ? creation.historyNumber : -1))
-            .build();
+            .setCopy(Copies.createId(resource.getId(), resource.getRoute().getEpoch()));
+    boolean isFork = !creation.reservation.getForkSourceId().isEmpty();
+    (isFork ? command.getStageForkBuilder() : command.getCreateBuilder())
+        .setSpec(resource.getSpec())
+        .setName(resource.getName())
+        .setHistoryNumber(isReserved ? creation.historyNumber : -1);
     try {
       CommandResult result =
           namespaces
               .getClient(namespace)
-              .call(StorageMethods.EXECUTE, command, deadline.computeCallTimeout(CREATE_TIMEOUT));
+              .call(
+                  StorageMethods.EXECUTE,
+                  command.build(),
+                  deadline.computeCallTimeout(CREATE_TIMEOUT));
       CopyRecord copy = result.getRecord();
       creation.needsCopy = isReserved && copy.getHistoryNumber() > creation.historyNumber;
       creation.historyNumber = copy.getHistoryNumber();
-      return creation.needsCopy || Copies.isCurrent(copy) || copy.hasSuccessor()
+      return creation.needsCopy
+              || Copies.isCurrent(copy)
+              || copy.hasSuccessor()
+              || Copies.isUnfinishedFork(copy)
           ? null
           : HttpError.unavailable("the reservation of the name expired, please retry");
     } catch (RpcException e) {

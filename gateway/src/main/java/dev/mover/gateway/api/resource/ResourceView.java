@@ -24,6 +24,7 @@ public record ResourceView(
     long epoch,
     long recoveryEpoch,
     boolean closed,
+    boolean readOnly,
     @Nullable Long sizeBytes,
     @Nullable String moveId,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<CopyView> copies) {
@@ -67,6 +68,7 @@ public record ResourceView(
         resource.getRoute().getEpoch(),
         recoveryEpoch,
         closed,
+        resource.getSpec().getReadOnly(),
         findSizeBytes(resource, copies == null ? List.of() : copies),
         resource.getOpenMoveId().isEmpty() ? null : resource.getOpenMoveId(),
         copies);

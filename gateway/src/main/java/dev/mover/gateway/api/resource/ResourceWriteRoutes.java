@@ -228,8 +228,11 @@ public final class ResourceWriteRoutes {
   }
 
   private AttachmentView attachVolume(ApiRequest request, ResourceRoute volume) throws IOException {
+    if (volume.getSpec().getReadOnly()) {
+      return attachReadOnly(request);
+    }
     String resourceId = volume.getId();
-    Attributes attributes = router.attachVolume(resourceId);
+    Attributes attributes = router.attachVolume(volume);
     return createExport(request, resourceId, Scope.WRITE, attributes.getFence().getAttachment());
   }
 
@@ -239,7 +242,7 @@ public final class ResourceWriteRoutes {
     boolean isForced = request.parameters().getBooleanOrDefault("force", false);
     Attributes attributes;
     try {
-      attributes = router.attachForImport(volume.getId(), isForced);
+      attributes = router.attachForImport(volume, isForced);
     } catch (AccessException e) {
       if (e.getReason() != FailureReason.FENCED) {
         throw e;
@@ -263,12 +266,12 @@ public final class ResourceWriteRoutes {
     return createExport(request, volume.getId(), Scope.WRITE, attachment);
   }
 
-  /** Storage takes no part, so only the directory can tell that the name has a new owner. */
+  /** Storage takes no part, so only the directory can tell that the volume has lost the name. */
   private AttachmentView attachReadOnly(ApiRequest request) throws IOException {
     ResourceRoute volume = resolveName(request, ResourceKind.VOLUME);
     try {
-      if (request.claims().coversNames() && authorizer.isNameReassigned(volume)) {
-        volume = resolveName(request, ResourceKind.VOLUME);
+      if (request.claims().coversNames()) {
+        volume = authorizer.resolveCurrentName(request.claims(), volume);
       }
     } catch (RpcException _) {
       // Gateways serve without the directory. A volume that answers a read still owns its name.

@@ -2,7 +2,9 @@ package dev.mover.gateway.api.resource;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.directory.DirectoryClient;
+import dev.mover.directory.Topology;
 import dev.mover.gateway.api.client.DirectoryCalls;
+import dev.mover.gateway.api.client.UpgradeCheck;
 import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.api.request.ApiRoute;
 import dev.mover.gateway.http.HttpError;
@@ -14,11 +16,9 @@ import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceRecord;
-import dev.mover.protocol.directory.ResourceNames;
 import dev.mover.protocol.directory.Resources;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.RpcException;
-import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.AccessException;
@@ -27,21 +27,21 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 
 /** Drives renames through the directory and the namespaces. Any gateway may finish any rename. */
-public record RepositoryRenamer(
-    DirectoryClient directory, NamespaceLocator namespaces, Router router) {
+public record ResourceRenamer(DirectoryClient directory, Topology namespaces, Router router) {
   private static final Duration RECORD_TIMEOUT = Duration.ofSeconds(1);
 
   public List<ApiRoute> getRoutes() {
     return List.of(
-        ApiRoute.forPost(
-            "/repositories/rename",
-            request -> beginHold().renameRepository(request),
-            "name",
-            "newName"));
+        createRoute("/repositories/rename", ResourceKind.REPOSITORY),
+        createRoute("/volumes/rename", ResourceKind.VOLUME));
+  }
+
+  private ApiRoute createRoute(String path, ResourceKind kind) {
+    return ApiRoute.forPost(
+        path, request -> beginHold().renameResource(request, kind), "name", "newName");
   }
 
   /** Finishes the renames that a crash or an unavailable namespace has interrupted. */
@@ -67,22 +67,18 @@ public record RepositoryRenamer(
   }
 
   /** Returns the renamer for one request, whose calls share one hold timeout. */
-  private RepositoryRenamer beginHold() {
+  private ResourceRenamer beginHold() {
     Deadline deadline = router.createHoldDeadline();
-    return new RepositoryRenamer(
+    return new ResourceRenamer(
         directory.withDeadline(deadline), namespaces, router.withDeadline(deadline));
   }
 
-  private ResourceView renameRepository(ApiRequest request) throws IOException {
+  private ResourceView renameResource(ApiRequest request, ResourceKind kind) throws IOException {
     String name = request.parameters().getString("name");
-    String newName = request.parameters().getString("newName");
-    Optional<String> violation = ResourceNames.findViolation(newName);
-    if (violation.isPresent()) {
-      throw HttpError.invalidArgument(violation.get());
-    }
-    ResourceRecord resource = DirectoryCalls.getResource(directory, name);
-    if (resource.getSpec().getKind() != ResourceKind.REPOSITORY) {
-      throw HttpError.notFound("'" + name + "' is a volume, not a repository");
+    String newName = request.parameters().getResourceName("newName");
+    ResourceRecord resource = DirectoryCalls.getResource(directory, name, kind);
+    if (kind == ResourceKind.VOLUME) {
+      UpgradeCheck.checkAllNodesUpgraded(namespaces, "the rename of a volume");
     }
     if (resource.getPendingName().equals(resource.getName())) {
       // A rebuild or a recovery is still writing the current name to the copy.

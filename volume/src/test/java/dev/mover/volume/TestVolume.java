@@ -1,5 +1,6 @@
 package dev.mover.volume;
 
+import dev.mover.storage.spi.CorruptCopyException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -127,8 +128,23 @@ public final class TestVolume implements Closeable {
             store.read(new ByteArrayInputStream(encodeBody(request)), response, ReadFallback.NONE));
   }
 
+  /** Makes the files hold every applied change, none of them durably. */
+  public void writeBack() throws IOException {
+    try {
+      store.verifyOverwrittenData();
+    } catch (CorruptCopyException _) {
+      // The tests that expect this call the check themselves.
+    }
+  }
+
+  /** Leaves what a crash would after the write-back of every applied change. */
   @Override
   public void close() {
+    try {
+      writeBack();
+    } catch (IOException _) {
+      // Some tests make the files unwritable.
+    }
     store.close();
   }
 }

@@ -21,7 +21,6 @@ import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.FlushException;
-import dev.mover.storage.spi.OverlayReader;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.ProgressListener;
@@ -310,11 +309,6 @@ final class GitCopyStore implements CopyStore {
   @Override
   public boolean keepsReadsAfterClose() {
     return true;
-  }
-
-  @Override
-  public Optional<OverlayReader> findOverlayReader() {
-    return Optional.empty();
   }
 
   @Override

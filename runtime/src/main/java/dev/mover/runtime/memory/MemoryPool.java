@@ -35,7 +35,7 @@ public enum MemoryPool {
   PENDING_CHANGES(2, 12, "committed changes that replicas have not applied"),
   MOVE_JOURNALS(1, 12, "recent changes of copies that are moving"),
   UNFLUSHED_CHANGES(5, 40, "applied changes that wait for a checkpoint"),
-  VOLUME_WRITEBACK(1, 7, "volume data that is being written to disk"),
+  VOLUME_WRITEBACK(1, 25, "applied volume writes that the images do not have yet"),
   VOLUME_IO_BUFFERS(0, 8, "native buffers for the files of volumes"),
   OPEN_REPLICAS(2, 12, "open replicas"),
   RECEIPTS(2, 12, "receipts of recent writes"),

@@ -114,21 +114,6 @@ final class ChangeApplier {
     pendingChanges.clear();
   }
 
-  /**
-   * Returns the changes that lead from the version of {@code store} to that of the latest record,
-   * or none if one of them is not in memory.
-   */
-  List<Change> listUnappliedChanges(CopyStore store) {
-    long targetVersion = getRecord().getVersion();
-    long version = store.getVersionedDigest().version();
-    List<Change> changes =
-        pendingChanges.getEntriesAfter(version).stream()
-            .takeWhile(entry -> entry.getVersion() <= targetVersion)
-            .map(ChangeBuffer.Entry::change)
-            .toList();
-    return version + changes.size() == targetVersion ? changes : List.of();
-  }
-
   /** Validates {@code writes} against {@code version}. Returns empty if the store has another. */
   Optional<List<WriteDecision>> decideWrites(long version, List<PreparedWrite> writes)
       throws IOException {
@@ -154,18 +139,11 @@ final class ChangeApplier {
       CopyStore store = files.openOrCreateStore(getPendingBaseVersion());
       files.checkForkPoint(store);
       long version = store.getVersionedDigest().version();
-      boolean isSpaceChecked =
-          version < targetVersion
-              && !diskSpace.isWritable()
-              && files.hasSpaceToMoveOut(store, () -> listUnappliedChanges(store));
       do {
         Change change = pendingChanges.peekChangeAfter(version);
         if (change != null && !hasPayloads(change)) {
           pendingChanges.dropThrough(version + 1);
         } else if (change != null && (version < targetVersion || diskSpace.isWritable())) {
-          if (!isSpaceChecked) {
-            files.checkSpaceForChange(store, change);
-          }
           version = applyChange(store, change);
           pendingChanges.dropThrough(version);
         } else if (version < targetVersion) {
@@ -201,7 +179,6 @@ final class ChangeApplier {
         getRecord().getId(),
         change -> {
           if (change.getReceipt().getVersion() == store.getVersionedDigest().version() + 1) {
-            files.checkSpaceForChange(store, change);
             applyChange(store, change);
           }
         });
@@ -218,10 +195,11 @@ final class ChangeApplier {
     }
   }
 
-  /** Returns the store's new version. The caller has checked the disk space. */
+  /** Returns the store's new version. */
   @CanIgnoreReturnValue
   private long applyChange(CopyStore store, Change change) throws ReplicaUnavailableException {
     VersionedDigest base = store.getVersionedDigest();
+    files.checkSpaceForChange(change);
     try {
       if (!change.getBody().isEmpty()) {
         Failpoints.reach("storage.applyContent", getRecord().getId().getResourceId());

@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * The disk space that the next flush of one replica is expected to allocate. A repository's changes
  * stay in memory until then, and a small one takes ten times as much in files as in the log. A
- * volume is written in place and reserves nothing. Not thread-safe.
+ * volume reports its own. Not thread-safe.
  */
 final class FlushReservation {
   private static final long NEW_REPLICA_BYTES = 40 << 10;

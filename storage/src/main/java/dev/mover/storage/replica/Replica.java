@@ -76,7 +76,7 @@ public final class Replica {
     state = new ReplicaStateHolder(context, this, record);
     files = new ReplicaFiles(context, this, state);
     applier = new ChangeApplier(context, files, state);
-    reader = new ReplicaReader(this, files, applier, storeLock, directoryLock);
+    reader = new ReplicaReader(this, files, storeLock, directoryLock);
     rewriter = new ReplicaRewriter(this, files, state, applier, storeLock);
   }
 

@@ -1,5 +1,6 @@
 package dev.mover.storage.replica;
 
+import dev.mover.storage.spi.SpaceAccount;
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.io.MoreFiles;
@@ -48,9 +49,6 @@ final class ReplicaFiles {
   private static final String NO_SPACE_REASON = "its node is out of disk space";
   private static final long MIN_LINK_SPACE_BYTES = 1 << 20;
   private static final long MIN_STATE_FILE_SPACE_BYTES = 1 << 20;
-
-  /** A chunk can allocate a page of data, one of hashes, one of sums, and extents for them. */
-  private static final int MAX_ALLOCATION_FACTOR = 4;
 
   private final ReentrantLock flushLock = new ReentrantLock();
   private final ReplicaContext context;
@@ -120,46 +118,23 @@ final class ReplicaFiles {
   }
 
   /**
-   * A repository is created and modified in memory, apart from its marker and the links to its
-   * payloads. It can therefore be redone and read on a full disk.
+   * A change is applied in memory, apart from the links to its payloads. It can therefore be redone
+   * and read on a full disk.
    */
-  void checkSpaceForChange(CopyStore openStore, Change change) throws ReplicaUnavailableException {
-    boolean isAllowedOnFullDisk =
-        change.getPayloadsCount() == 0
-            ? change.getBody().isEmpty() || hasWriteBuffer(openStore)
-            : hasWriteBuffer(openStore)
-                && context.diskSpace().hasSpaceForMetadata(MIN_LINK_SPACE_BYTES);
-    if (!isAllowedOnFullDisk) {
+  void checkSpaceForChange(Change change) throws ReplicaUnavailableException {
+    if (change.getPayloadsCount() > 0
+        && !context.diskSpace().hasSpaceForMetadata(MIN_LINK_SPACE_BYTES)) {
       checkDiskSpace();
     }
   }
 
-  /**
-   * Returns whether a volume that is moving out may apply its {@code unappliedChanges} although the
-   * disk is not writable. All must fit, because reads cannot use the files after an ENOSPC.
-   */
-  boolean hasSpaceToMoveOut(CopyStore openStore, Supplier<List<Change>> unappliedChanges) {
-    CopyRecord record = replica.getRecord();
-    if (hasWriteBuffer(openStore) || (record.getPinEpoch() == 0 && !record.hasSuccessor())) {
-      return false;
-    }
-    long sizeBytes = unappliedChanges.get().stream().mapToLong(Change::getSerializedSize).sum();
-    return sizeBytes > 0
-        && context
-            .diskSpace()
-            .hasSpaceForMetadata(MAX_ALLOCATION_FACTOR * sizeBytes + MIN_STATE_FILE_SPACE_BYTES);
-  }
-
-  /**
-   * A volume's data is written in place, so its flush allocates only the state file. The sweep
-   * needs that flush before it deletes an old copy, which frees space.
-   */
-  private void checkSpaceForFlush(CopyStore openStore) throws ReplicaUnavailableException {
-    if (hasWriteBuffer(openStore)
-        || !replica.getRecord().hasSuccessor()
-        || !context.diskSpace().hasSpaceForMetadata(MIN_STATE_FILE_SPACE_BYTES)) {
-      checkDiskSpace();
-    }
+  /** The sweep needs the flush of an old volume before it deletes that, which frees space. */
+  private boolean hasSpaceToFlush(CopyStore openStore, long byteCount) {
+    context.diskSpace().expectBytes(byteCount);
+    return context.diskSpace().isWritable()
+        || (!hasWriteBuffer(openStore)
+            && replica.getRecord().hasSuccessor()
+            && context.diskSpace().hasSpaceForMetadata(byteCount + MIN_STATE_FILE_SPACE_BYTES));
   }
 
   private void checkSpaceForCreation() throws IOException {
@@ -240,7 +215,9 @@ final class ReplicaFiles {
   /** Flushes whatever the fault is. The caller excludes other flushes. */
   void forceFlush(CopyStore openStore) throws ReplicaUnavailableException {
     context.diskSpace().refresh();
-    checkSpaceForFlush(openStore);
+    if (!hasSpaceToFlush(openStore, 0)) {
+      throw state.createUnavailable(NO_SPACE_REASON);
+    }
     long version = openStore.getVersionedDigest().version();
     try {
       Failpoints.reach("storage.flush");
@@ -551,6 +528,20 @@ final class ReplicaFiles {
   }
 
   private void setStore(CopyStore openStore) {
+    openStore.setSpaceAccount(
+        new SpaceAccount() {
+          @Override
+          public void addPendingBytes(long byteCount) {
+            context.diskSpace().addUnflushedUsage(byteCount, 0);
+          }
+
+          @Override
+          public void checkAllocation(long byteCount) throws InsufficientSpaceException {
+            if (!hasSpaceToFlush(openStore, byteCount)) {
+              throw new InsufficientSpaceException(NO_SPACE_REASON);
+            }
+          }
+        });
     store = openStore;
     closedState = null;
     context.openReplicas().add(replica);

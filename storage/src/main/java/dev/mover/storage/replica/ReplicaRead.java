@@ -2,7 +2,6 @@ package dev.mover.storage.replica;
 
 import dev.mover.protocol.Change;
 import dev.mover.storage.spi.CopyStore;
-import dev.mover.storage.spi.OverlayReader;
 import dev.mover.storage.spi.ReadFallback;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,34 +19,14 @@ final class ReplicaRead implements AutoCloseable {
   private final ReplicaFiles files;
   private final ReplicaLock storeLock;
   private final CopyStore store;
-  private @Nullable OverlayReader overlayReader;
   private @Nullable ReplicaHandle handle;
 
-  /** The committed changes that the store could not apply for lack of disk space. */
-  private List<Change> unappliedChanges = List.of();
-
-  ReplicaRead(Replica replica, ReplicaFiles files, ChangeApplier applier, ReplicaLock storeLock)
+  ReplicaRead(Replica replica, ReplicaFiles files, ReplicaLock storeLock)
       throws ReplicaUnavailableException {
     this.replica = replica;
     this.files = files;
     this.storeLock = storeLock;
-    try {
-      handle = replica.acquireHandle();
-    } catch (ReplicaUnavailableException e) {
-      if (!storeLock.tryAcquireShared()) {
-        throw e;
-      }
-      CopyStore openStore = files.findOpenStore();
-      if (openStore != null && replica.getState().isUsable()) {
-        overlayReader = openStore.findOverlayReader().orElse(null);
-        unappliedChanges = applier.listUnappliedChanges(openStore);
-      }
-      if (openStore == null || overlayReader == null || unappliedChanges.isEmpty()) {
-        storeLock.releaseShared();
-        throw e;
-      }
-      handle = new ReplicaHandle(openStore, storeLock::releaseShared);
-    }
+    handle = replica.acquireHandle();
     store = handle.getStore();
   }
 
@@ -59,10 +38,6 @@ final class ReplicaRead implements AutoCloseable {
     }
     OutputStream body = needsHandle ? new UnlockedOutput(response) : response;
     try {
-      if (overlayReader != null) {
-        overlayReader.readWithChanges(unappliedChanges, request, body);
-        return;
-      }
       store.read(
           request,
           body,

@@ -15,19 +15,16 @@ import java.util.Optional;
 public final class ReplicaReader {
   private final Replica replica;
   private final ReplicaFiles files;
-  private final ChangeApplier applier;
   private final ReplicaLock storeLock;
   private final ReplicaLock directoryLock;
 
   ReplicaReader(
       Replica replica,
       ReplicaFiles files,
-      ChangeApplier applier,
       ReplicaLock storeLock,
       ReplicaLock directoryLock) {
     this.replica = replica;
     this.files = files;
-    this.applier = applier;
     this.storeLock = storeLock;
     this.directoryLock = directoryLock;
   }
@@ -39,7 +36,7 @@ public final class ReplicaReader {
   public void serveRead(InputStream request, OutputStream response, ReadFallback fallback)
       throws IOException {
     directoryLock.acquireShared();
-    try (ReplicaRead read = new ReplicaRead(replica, files, applier, storeLock)) {
+    try (ReplicaRead read = new ReplicaRead(replica, files, storeLock)) {
       try {
         Failpoints.reach("storage.read");
       } catch (IOException e) {

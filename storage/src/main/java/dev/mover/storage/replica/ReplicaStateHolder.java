@@ -1,5 +1,6 @@
 package dev.mover.storage.replica;
 
+import dev.mover.storage.spi.InsufficientSpaceException;
 import com.google.common.base.Throwables;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyRecord;
@@ -132,6 +133,10 @@ final class ReplicaStateHolder {
   ReplicaUnavailableException handleApplyFailure(Exception failure) {
     if (failure instanceof ReplicaUnavailableException unavailable) {
       return unavailable;
+    }
+    if (failure instanceof InsufficientSpaceException) {
+      // The store is intact.
+      return createUnavailable(String.valueOf(failure.getMessage()));
     }
     if (DeviceErrors.isNodeError(failure)) {
       // Corruption would make an old copy DIVERGED.

@@ -6,7 +6,7 @@ import dev.mover.runtime.memory.MemoryPool;
 /**
  * The disk space that the leader's volume writes in flight will allocate, which no measurement
  * shows yet. A write is charged for its log entry and its image until it is committed. The memory
- * budget then counts it until it is in the image. Thread-safe.
+ * budget then counts it until it is applied, and its store from then on. Thread-safe.
  */
 public final class WriteCharges {
   private static final int COPIES_PER_WRITE = 2;
@@ -37,8 +37,7 @@ public final class WriteCharges {
     long inFlightBytes =
         totalChargedBytes
             - totalReleasedBytes
-            + budget.getUsedBytes(MemoryPool.PENDING_CHANGES)
-            + budget.getUsedBytes(MemoryPool.VOLUME_WRITEBACK);
+            + budget.getUsedBytes(MemoryPool.PENDING_CHANGES);
     if (inFlightBytes - allowanceBytes >= freeBytes
         || totalChargedBytes - allowanceBytes >= followerLimitBytes) {
       return false;

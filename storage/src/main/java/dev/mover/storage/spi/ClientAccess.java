@@ -34,9 +34,6 @@ public interface ClientAccess {
    */
   void read(InputStream request, OutputStream response, ReadFallback fallback) throws IOException;
 
-  /** Returns empty if the format or the current state of the files supports no such read. */
-  Optional<OverlayReader> findOverlayReader();
-
   /**
    * Returns whether a {@link #read} may be in progress at {@link CopyStore#close}, and then
    * finishes on the state that it started with, whatever happens to the directory.

@@ -27,9 +27,16 @@ public interface CopyStore extends ClientAccess, ReplicaChecks, ReplicaRepairs, 
   /**
    * Applies the change whose version is one above the current one; its body may be empty. The
    * result is deterministic and visible to later reads, and need not be durable before {@link
-   * #flush}. After a crash, the changes since the flushed version are applied again.
+   * #flush}. After a crash, the changes since the flushed version are applied again. It needs no
+   * disk space, apart from the links to its payloads.
+   *
+   * @throws InsufficientSpaceException with no effect, if earlier changes that cannot be written
+   *     hold the memory
    */
   void apply(Change change, PayloadFiles payloads) throws IOException;
+
+  /** Precedes the first {@link #apply}. A store that writes only in {@link #flush} ignores it. */
+  default void setSpaceAccount(SpaceAccount account) {}
 
   /**
    * Makes every change applied before the call durable. It never overwrites a value on disk that
@@ -37,13 +44,13 @@ public interface CopyStore extends ClientAccess, ReplicaChecks, ReplicaRepairs, 
    */
   void flush() throws IOException;
 
-  /** Returns empty if the store writes its changes in place. */
+  /** Returns empty if the store may write a change before {@link #flush}. */
   Optional<WriteBuffer> findWriteBuffer();
 
   /** Opens the source side of {@link ResourceStore#restore}. Changes may be applied meanwhile. */
   CopySnapshot openSnapshot() throws IOException;
 
-  /** Returns whether the next {@link #apply} is expected to wait for an fsync. Does not block. */
+  /** Returns whether the next {@link #apply} is expected to wait for the disk. Does not block. */
   boolean needsSyncToApply();
 
   /**

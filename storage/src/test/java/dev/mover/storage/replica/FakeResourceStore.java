@@ -1,5 +1,7 @@
 package dev.mover.storage.replica;
 
+import dev.mover.storage.spi.InsufficientSpaceException;
+import java.util.concurrent.atomic.AtomicLong;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.Digest;
@@ -10,7 +12,7 @@ import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.DivergedReplica;
-import dev.mover.storage.spi.OverlayReader;
+import dev.mover.storage.spi.SpaceAccount;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.ProgressListener;
@@ -33,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A format for one replica whose only content is its version. */
 public final class FakeResourceStore implements ResourceStore {
+  volatile boolean isMemoryExhausted;
   ResourceKind kind = ResourceKind.VOLUME;
   long storedVersion = -1;
   boolean buffersChanges;
@@ -138,7 +141,9 @@ public final class FakeResourceStore implements ResourceStore {
   }
 
   private final class FakeCopyStore implements CopyStore {
+    private final AtomicLong pendingBytes = new AtomicLong();
     private volatile long version;
+    private volatile SpaceAccount spaceAccount = SpaceAccount.UNLIMITED;
 
     FakeCopyStore(long version) {
       this.version = version;
@@ -160,14 +165,20 @@ public final class FakeResourceStore implements ResourceStore {
     }
 
     @Override
-    public void apply(Change change, PayloadFiles payloads) {
+    public void apply(Change change, PayloadFiles payloads) throws IOException {
+      if (isMemoryExhausted) {
+        throw new InsufficientSpaceException("the memory is exhausted");
+      }
       applyHook.run();
+      pendingBytes.addAndGet(change.getBody().size());
       version = change.getReceipt().getVersion();
     }
 
     @Override
-    public void flush() {
+    public void flush() throws IOException {
       flushHook.run();
+      spaceAccount.checkAllocation(pendingBytes.get());
+      pendingBytes.set(0);
     }
 
     @Override
@@ -182,21 +193,14 @@ public final class FakeResourceStore implements ResourceStore {
     }
 
     @Override
-    public void read(InputStream request, OutputStream response, ReadFallback fallback) {
-      throw new UnsupportedOperationException();
+    public void read(InputStream request, OutputStream response, ReadFallback fallback)
+        throws IOException {
+      response.write((int) version);
     }
 
     @Override
-    public Optional<OverlayReader> findOverlayReader() {
-      return Optional.of(this::readWithChanges);
-    }
-
-    /** Responds with the version of each change, in one byte. */
-    private void readWithChanges(List<Change> changes, InputStream request, OutputStream response)
-        throws IOException {
-      for (Change change : changes) {
-        response.write((int) change.getReceipt().getVersion());
-      }
+    public void setSpaceAccount(SpaceAccount account) {
+      spaceAccount = account;
     }
 
     @Override

@@ -28,6 +28,7 @@ final class FullDiskReadTest {
   private static final long CAPACITY_BYTES = 1L << 40;
   private static final int LOW_SPACE_BYTES = 2 << 20;
 
+  private final FakeResourceStore format = new FakeResourceStore();
   private volatile long usableBytes = CAPACITY_BYTES;
   private DiskSpace diskSpace;
   private Replica replica;
@@ -37,7 +38,7 @@ final class FullDiskReadTest {
     diskSpace =
         new DiskSpace(() -> new FileSystemUsage(usableBytes, CAPACITY_BYTES, 0, 0), 1 << 30);
     ReplicaSet replicas =
-        TestReplicas.createReplicaSet(directory, diskSpace, new FakeResourceStore());
+        TestReplicas.createReplicaSet(directory, diskSpace, format);
     CopyRecord record =
         CopyRecord.newBuilder()
             .setId(Copies.createId("0".repeat(32), 1))
@@ -68,49 +69,44 @@ final class FullDiskReadTest {
 
   @Test
   void replicaServesTheWriteWhileTheDiskIsFull() throws IOException {
-    assertThat(readUnappliedVersions()).containsExactly(1);
+    assertThat(readServedVersion()).containsExactly(1);
   }
 
   @Test
   void replicaThatLacksACommittedChangeServesNoRead() {
     replica.advance(replica.getRecord().toBuilder().setVersion(2).build(), List.of());
 
-    assertThatThrownBy(this::readUnappliedVersions).isInstanceOf(ReplicaUnavailableException.class);
+    assertThatThrownBy(this::readServedVersion).isInstanceOf(ReplicaUnavailableException.class);
   }
 
   @Test
-  void onlyAPinnedVolumeAppliesTheWriteBelowTheLastLevel() throws IOException {
-    setUsableBytes(LOW_SPACE_BYTES);
+  void writeThatFindsNoMemoryIsAppliedLaterWithoutAFault() throws IOException {
+    format.isMemoryExhausted = true;
+    commitSecondWrite();
     assertThatThrownBy(this::readVersion).isInstanceOf(ReplicaUnavailableException.class);
+    assertThat(replica.getFault()).isEmpty();
 
-    replica.advance(replica.getRecord().toBuilder().setPinEpoch(2).build(), List.of());
+    format.isMemoryExhausted = false;
 
-    assertThat(readVersion()).isOne();
+    assertThat(readVersion()).isEqualTo(2);
   }
 
   @Test
-  void pinnedVolumeAppliesNoWriteUnlessAllFit() throws IOException {
-    Change write =
-        Change.newBuilder()
-            .setReceipt(Receipt.newBuilder().setVersion(2))
-            .setBody(ByteString.copyFrom(new byte[LOW_SPACE_BYTES / 2]))
-            .build();
-    replica.advance(
-        replica.getRecord().toBuilder().setPinEpoch(2).setVersion(2).build(), List.of(write));
-
+  void oldCopyWhoseWritesDoNotFitIsNotFlushedAndStaysReadable() throws IOException {
+    commitSecondWrite();
+    quarantineCopy();
     setUsableBytes(LOW_SPACE_BYTES);
 
-    assertThat(readUnappliedVersions()).containsExactly(1, 2);
+    assertThatThrownBy(replica::flushWithoutWaiting)
+        .isInstanceOf(ReplicaUnavailableException.class);
+    assertThat(readServedVersion()).containsExactly(2);
   }
 
   @Test
-  @ExpectedToFail(
-      withExceptions = ReplicaUnavailableException.class,
-      value = "unapplied-write-blocks-outbound-move")
   void pinnedVolumeHasAHandleForItsSnapshotWithoutFreeSpace() throws IOException {
     replica.advance(replica.getRecord().toBuilder().setPinEpoch(2).build(), List.of());
 
-    assertThat(readVersion()).isBetween(0L, 1L);
+    assertThat(readVersion()).isOne();
   }
 
   @Test
@@ -146,13 +142,22 @@ final class FullDiskReadTest {
         .isInstanceOf(ReplicaUnavailableException.class);
   }
 
+  private void commitSecondWrite() {
+    Change write =
+        Change.newBuilder()
+            .setReceipt(Receipt.newBuilder().setVersion(2))
+            .setBody(ByteString.copyFrom(new byte[LOW_SPACE_BYTES / 2]))
+            .build();
+    replica.advance(replica.getRecord().toBuilder().setVersion(2).build(), List.of(write));
+  }
+
   private void quarantineCopy() {
     CopyRecord.Builder record = replica.getRecord().toBuilder().setState(CopyState.QUARANTINED);
     record.getSuccessorBuilder().setNamespace("ns-2");
     replica.advance(record.build(), List.of());
   }
 
-  private byte[] readUnappliedVersions() throws IOException {
+  private byte[] readServedVersion() throws IOException {
     ByteArrayOutputStream response = new ByteArrayOutputStream();
     replica
         .getReader()

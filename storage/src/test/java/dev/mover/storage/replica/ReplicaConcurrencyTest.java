@@ -117,20 +117,15 @@ final class ReplicaConcurrencyTest {
   }
 
   @Test
-  void handleIsRefusedIfTheDiskFillsBetweenTwoChanges() throws Exception {
+  void handleIsRefusedIfTheStoreFillsBetweenTwoChanges() throws Exception {
     Replica replica = openReplica(0);
-    format.applyHook =
-        () -> {
-          usableBytes = 0;
-          diskSpace.refresh();
-        };
+    format.applyHook = () -> format.isMemoryExhausted = true;
     advanceVersion(0, 1);
     advanceVersion(0, 2);
 
-    assertThatThrownBy(replica::acquireHandle).hasMessageContaining("out of disk space");
+    assertThatThrownBy(replica::acquireHandle).hasMessageContaining("the memory is exhausted");
 
-    usableBytes = Long.MAX_VALUE;
-    diskSpace.refresh();
+    format.isMemoryExhausted = false;
     try (ReplicaHandle handle = replica.acquireHandle()) {
       assertThat(handle.getStore().getVersionedDigest().version()).isEqualTo(2);
     }

@@ -32,9 +32,9 @@ final class WriteChargesTest {
     assertThat(charges.tryChargeWrite(64 * MIB, 1)).isTrue();
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"PENDING_CHANGES", "VOLUME_WRITEBACK"})
-  void committedWritesCountUntilTheyAreInTheImage(MemoryPool pool) {
+  @Test
+  void committedWritesCountUntilTheyAreApplied() {
+    MemoryPool pool = MemoryPool.PENDING_CHANGES;
     budget.addUsage(pool, 20 * MIB);
     assertThat(chargeWrites(4 * MIB)).isZero();
 

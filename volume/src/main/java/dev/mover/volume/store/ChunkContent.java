@@ -65,10 +65,15 @@ final class ChunkContent {
     return padWithZeros(data, range.getLengthBytes());
   }
 
+  /** Returns zeros that take no memory, up to the size of a group. */
+  static ByteString getZeros(int lengthBytes) {
+    return ZERO_GROUP.substring(0, lengthBytes);
+  }
+
   /** Returns the data that {@code run} writes to {@code chunk}, which it covers. */
   static ByteString getChunkData(ChunkRun run, long chunk) {
     if (run.getData().isEmpty()) {
-      return ZERO_GROUP.substring(0, CHUNK_BYTES);
+      return getZeros(CHUNK_BYTES);
     }
     int offset = (int) (chunk - run.getStartChunk()) * CHUNK_BYTES;
     return run.getData().substring(offset, offset + CHUNK_BYTES);

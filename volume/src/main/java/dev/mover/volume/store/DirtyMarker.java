@@ -1,5 +1,6 @@
 package dev.mover.volume.store;
 
+import java.util.Objects;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -31,6 +32,11 @@ final class DirtyMarker {
   /** The intents of one change are contiguous, so the last one may extend past the ring. */
   private static final int MAX_FILE_BYTES = 4 * RING_BYTES;
 
+  static final int MAX_INTENT_COUNT = RING_BYTES / INTENT_BYTES;
+
+  /** The change with {@code version} writes the chunks from {@code start} up to {@code end}. */
+  record Intent(long version, long start, long end) {}
+
   private final Path directory;
   private final Path file;
 
@@ -38,7 +44,7 @@ final class DirtyMarker {
   private volatile @Nullable SparseFile openFile;
 
   /** Unknown changes reached the files before the replica was opened. */
-  private boolean inherited;
+  private volatile boolean inherited;
 
   /** The latest version that began to modify the files since the replica was opened. */
   private long modifiedVersion;
@@ -61,30 +67,41 @@ final class DirtyMarker {
     return openFile != null;
   }
 
-  synchronized boolean isInherited() {
+  boolean isInherited() {
     return inherited;
   }
 
-  /** Runs before the change with {@code version} writes {@code runs} to the files. */
-  synchronized void recordModification(long version, List<ChunkRun> runs) throws IOException {
-    modifiedVersion = version;
+  synchronized void createIfAbsent() throws IOException {
     if (openFile == null) {
       openFile = createDurably();
     }
-    // Redo must not overwrite the intents of the later changes.
-    if (version > latestIntentVersion) {
-      ByteBuffer intents = ByteBuffer.allocate(runs.size() * INTENT_BYTES);
-      for (ChunkRun run : runs) {
-        intents
-            .putLong(version)
-            .putInt((int) run.getStartChunk())
-            .putInt((int) run.getChunkCount());
+  }
+
+  /** Runs before any part of the changes that {@code intents} describe is written to the files. */
+  synchronized void recordModifications(List<Intent> intents) throws IOException {
+    createIfAbsent();
+    ByteBuffer records = ByteBuffer.allocate(intents.size() * INTENT_BYTES);
+    long version = latestIntentVersion;
+    for (Intent intent : intents) {
+      modifiedVersion = Math.max(modifiedVersion, intent.version);
+      // Redo must not overwrite the intents of the later changes.
+      if (intent.version > latestIntentVersion) {
+        if (intent.version != version && nextIntentOffset + records.position() >= RING_BYTES) {
+          writeIntents(records, version);
+          nextIntentOffset = 0;
+        }
+        version = intent.version;
+        records.putLong(version).putInt((int) intent.start).putInt((int) (intent.end - intent.start));
       }
-      int offset = nextIntentOffset < RING_BYTES ? nextIntentOffset : 0;
-      openFile.write(offset, UnsafeByteOperations.unsafeWrap(intents.array()));
-      nextIntentOffset = offset + intents.capacity();
-      latestIntentVersion = version;
     }
+    writeIntents(records, version);
+  }
+
+  private void writeIntents(ByteBuffer records, long lastVersion) throws IOException {
+    Objects.requireNonNull(openFile).write(nextIntentOffset, records.flip());
+    nextIntentOffset += records.limit();
+    latestIntentVersion = lastVersion;
+    records.clear();
   }
 
   /** Returns the chunks that the recorded changes with matching versions began to write. */
@@ -121,7 +138,7 @@ final class DirtyMarker {
     }
   }
 
-  /** The next write waits for it, so this does not join a sync of the whole file system. */
+  /** A write may be waiting for it, so this does not join a sync of the whole file system. */
   private SparseFile createDurably() throws IOException {
     SparseFile created = SparseFile.open(file, SparseFile.Mode.CREATE);
     try (SparseFile parent = SparseFile.open(directory, SparseFile.Mode.READ_ONLY)) {

@@ -1,5 +1,6 @@
 package dev.mover.volume.store;
 
+import java.util.Map;
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 
 import com.google.common.collect.Range;
@@ -32,8 +33,19 @@ final class OverwriteGuard {
    *
    * @param prefixes the previous hash prefixes, as in {@code ChunkRun.previous_hashes}
    * @param isUncertain see {@link Entry#isExpectationUncertain}
+   * @param superseded by chunk, what the changes wrote that {@code run} replaces in memory
    */
-  record Expectation(long version, ChunkRun run, ByteString prefixes, boolean isUncertain) {}
+  record Expectation(long version, ChunkRun run, ByteString prefixes, boolean isUncertain, Map<Long, PendingChunk.Prefixes> superseded) {
+    boolean expectsData() {
+      return !prefixes.equals(ChunkContent.getZeros(prefixes.size()));
+    }
+
+    /** Returns whether the run, or a change that it replaces, writes data with {@code prefix}. */
+    boolean writesPrefix(long chunk, long prefix) {
+      PendingChunk.Prefixes earlier = superseded.get(chunk);
+      return prefix == getNewPrefix(run, chunk) || (earlier != null && earlier.containsPrefix(prefix));
+    }
+  }
 
   private final VolumeFiles files;
   private final DirtyMarker dirtyMarker;
@@ -46,17 +58,17 @@ final class OverwriteGuard {
   }
 
   /** Must be called before the hashes of {@code run} are written. */
-  Expectation createExpectation(long version, ChunkRun run) throws IOException {
+  Expectation createExpectation(long version, ChunkRun run, Map<Long, PendingChunk.Prefixes> superseded) throws IOException {
     return run.hasPreviousHashes()
-        ? new Expectation(version, run, run.getPreviousHashes(), false)
+        ? new Expectation(version, run, run.getPreviousHashes(), false, superseded)
         : new Expectation(
-            version, run, files.readHashPrefixes(ChunkRange.ofRun(run)), dirtyMarker.isInherited());
+            version, run, files.readHashPrefixes(ChunkRange.ofRun(run)), dirtyMarker.isInherited(), superseded);
   }
 
   /** Must be called after earlier runs have written the same chunks, and before this one does. */
   void checkRun(Expectation expectation, Caching caching) throws IOException {
     saveUnexpectedChunks(expectation, ChunkRange.ofRun(expectation.run), caching);
-    boolean hasEntries = removeExplainedEntries(expectation.run);
+    boolean hasEntries = removeExplainedEntries(expectation);
     // Redo may save thousands of chunks, which the next flush syncs together.
     if (hasEntries && !dirtyMarker.isInherited()) {
       savedChunks.sync();
@@ -78,7 +90,7 @@ final class OverwriteGuard {
         saveUnexpectedChunks(expectation, ChunkRange.ofRange(unchecked), Caching.BUFFERED);
       }
       checkedChunks.add(chunks);
-      var _ = removeExplainedEntries(expectation.run);
+      var _ = removeExplainedEntries(expectation);
     }
     for (Entry entry : savedChunks.findEntries(ChunkRange.ALL)) {
       // The log may also hold changes that were rejected, or that follow missing ones.
@@ -155,7 +167,7 @@ final class OverwriteGuard {
       if (actual != expected) {
         Entry entry =
             new Entry(chunk, expectation.version, actual, expected, expectation.isUncertain);
-        if (!matchesHash(entry, expectation.run)) {
+        if (!matchesHash(entry, expectation)) {
           savedChunks.addEntry(
               entry, data.substring(index * CHUNK_BYTES, (index + 1) * CHUNK_BYTES));
         }
@@ -163,11 +175,11 @@ final class OverwriteGuard {
     }
   }
 
-  /** Removes what an interrupted write of {@code run} explains; returns whether any entry stays. */
-  private boolean removeExplainedEntries(ChunkRun run) throws IOException {
+  /** Removes what an interrupted write of the run explains; returns whether any entry stays. */
+  private boolean removeExplainedEntries(Expectation expectation) throws IOException {
     boolean hasEntries = false;
-    for (Entry entry : savedChunks.findEntries(ChunkRange.ofRun(run))) {
-      if (matchesHash(entry, run)) {
+    for (Entry entry : savedChunks.findEntries(ChunkRange.ofRun(expectation.run))) {
+      if (matchesHash(entry, expectation)) {
         savedChunks.removeEntry(entry);
       } else {
         hasEntries = true;
@@ -176,11 +188,10 @@ final class OverwriteGuard {
     return hasEntries;
   }
 
-  /** Returns whether the entry shows the data of {@code run}, or its hash ahead of its data. */
-  private static boolean matchesHash(Entry entry, ChunkRun run) {
-    long newPrefix = getNewPrefix(run, entry.chunk());
-    return entry.actualPrefix() == newPrefix
-        || (entry.isExpectationUncertain() && entry.expectedPrefix() == newPrefix);
+  /** Returns whether the entry shows the data of the run, or its hash ahead of its data. */
+  private static boolean matchesHash(Entry entry, Expectation expectation) {
+    return expectation.writesPrefix(entry.chunk(), entry.actualPrefix())
+        || (entry.isExpectationUncertain() && expectation.writesPrefix(entry.chunk(), entry.expectedPrefix()));
   }
 
   static long getNewPrefix(ChunkRun run, long chunk) {

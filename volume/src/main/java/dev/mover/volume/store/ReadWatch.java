@@ -14,8 +14,6 @@ final class ReadWatch implements AutoCloseable {
   /** Bit 0 is the first group of {@link #range}. */
   private BitSet modifiedGroups = new BitSet();
 
-  private boolean hasLongTrim;
-
   /** Stays in {@code openWatches}, which is concurrent, until it is closed. */
   ReadWatch(ChunkRange range, Set<ReadWatch> openWatches) {
     this.range = range;
@@ -23,13 +21,12 @@ final class ReadWatch implements AutoCloseable {
     openWatches.add(this);
   }
 
-  void recordWrite(ChunkRange written, boolean isLongTrim) {
+  void recordWrite(ChunkRange written) {
     ChunkRange overlap =
         new ChunkRange(
             Math.max(range.start(), written.start()), Math.min(range.end(), written.end()));
     if (overlap.getCount() > 0) {
       synchronized (this) {
-        hasLongTrim |= isLongTrim;
         modifiedGroups.set(
             overlap.getFirstGroup() - range.getFirstGroup(),
             overlap.getLastGroup() - range.getFirstGroup() + 1);
@@ -41,16 +38,10 @@ final class ReadWatch implements AutoCloseable {
     return modifiedGroups.cardinality();
   }
 
-  /** Returns whether a read of the modified groups may have to wait for a long trim. */
-  synchronized boolean hasLongTrim() {
-    return hasLongTrim;
-  }
-
   /** Returns the groups modified since the previous call, relative to the range's first group. */
   synchronized BitSet takeModifiedGroups() {
     BitSet groups = modifiedGroups;
     modifiedGroups = new BitSet();
-    hasLongTrim = false;
     return groups;
   }
 

@@ -34,10 +34,8 @@ final class ReplicaReader {
 
   private final VolumeReplica replica;
   private final VolumeFiles files;
-  private final ChangeOverlay overlay;
 
-  ReplicaReader(VolumeReplica replica, ChangeOverlay overlay) {
-    this.overlay = overlay;
+  ReplicaReader(VolumeReplica replica) {
     this.replica = replica;
     files = replica.getFiles();
   }
@@ -70,7 +68,7 @@ final class ReplicaReader {
     // The device then serves the batch's cache misses concurrently.
     for (BlockRead read : reads.subList(1, reads.size())) {
       if (read.type() == BlockRead.Type.DATA) {
-        files.prefetchData(read.offset(), read.length());
+        files.prefetchData(ChunkRange.ofBytes(read.offset(), read.offset() + read.length()));
       }
     }
     List<ByteString> results = new ArrayList<>(reads.size());
@@ -81,12 +79,8 @@ final class ReplicaReader {
             case DATA -> readData(read.offset(), endOffset);
             case EXTENTS ->
                 encodeExtents(
-                    overlay.overlayExtents(read.offset(), findExtents(read.offset(), endOffset)));
+                    findExtents(read.offset(), endOffset));
           });
-    }
-    if (replica.getState().version() > overlay.version()) {
-      throw new RetryableException(
-          "the replica passed version " + overlay.version() + " during the read");
     }
     for (ByteString result : results) {
       ByteStrings.writeWithoutCopy(result, response);
@@ -96,10 +90,8 @@ final class ReplicaReader {
   private ByteString readData(long startOffset, long endOffset) throws IOException {
     ChunkRange range = ChunkRange.ofBytes(startOffset, endOffset);
     List<ByteString> parts = new ArrayList<>();
-    int group = range.getFirstGroup();
     for (ChunkContent content : replica.readGroups(files, range, Caching::forClientAccess)) {
-      ByteString storedData = content.getVerifiedData(files.getHasher(), files.getDirectory());
-      parts.add(overlay.overlayData(range.intersectGroup(group++), storedData));
+      parts.add(content.getVerifiedData(files.getHasher(), files.getDirectory()));
     }
     return ByteString.copyFrom(parts)
         .substring(

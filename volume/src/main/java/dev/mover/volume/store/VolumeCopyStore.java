@@ -1,5 +1,8 @@
 package dev.mover.volume.store;
 
+import java.util.Map;
+import dev.mover.runtime.file.FullDisk;
+import dev.mover.storage.spi.SpaceAccount;
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 
 import com.google.common.base.Preconditions;
@@ -15,7 +18,6 @@ import dev.mover.runtime.file.PageCache;
 import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
-import dev.mover.storage.spi.OverlayReader;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.ProgressListener;
@@ -46,7 +48,7 @@ import org.slf4j.LoggerFactory;
 /**
  * One open replica of a volume.
  *
- * <p>A change carries the new bytes of every chunk, hash and sum that it modifies, and the new
+ * <p>An applied change stays in memory until {@link WriteBack} writes it. It carries the new bytes of every chunk, hash and sum that it modifies, and the new
  * digest. After a crash, any bytes that a change after the flushed version modified may be old, new
  * or torn; redo overwrites exactly those. It derives nothing from the files, so damage to any other
  * bytes stays detectable, and {@link OverwriteGuard} saves a modification of the same bytes.
@@ -58,6 +60,7 @@ final class VolumeCopyStore implements CopyStore {
   private final VolumeFiles files;
   private final DirtyMarker dirtyMarker;
   private final OverwriteGuard guard;
+  private final WriteBack writeBack;
   private final Lock flushLock = new ReentrantLock();
 
   /** Null until the first flush after a create or restore. */
@@ -79,6 +82,12 @@ final class VolumeCopyStore implements CopyStore {
       files.close();
       throw e;
     }
+    writeBack = new WriteBack(files.getPendingChanges(), new GroupWriter(files, dirtyMarker, guard), WriteBackPool.PROCESS);
+  }
+
+  @Override
+  public void setSpaceAccount(SpaceAccount account) {
+    files.getPendingChanges().setSpaceAccount(account);
   }
 
   @Override
@@ -103,11 +112,32 @@ final class VolumeCopyStore implements CopyStore {
     long expectedVersion = replica.getState().version() + 1;
     Preconditions.checkArgument(
         version == expectedVersion, "change has version %s, expected %s", version, expectedVersion);
-    VolumeChange parsed = change.getBody().isEmpty() ? null : parseChange(change.getBody());
-    if (parsed != null) {
-      dirtyMarker.recordModification(version, parsed.getRunsList());
+    if (change.getBody().isEmpty()) {
+      replica.applyChange(version, null);
+      return;
     }
-    replica.applyChange(version, parsed, guard);
+    VolumeChange parsed = parseChange(change.getBody());
+    writeBack.awaitMemory();
+    if (needsMarker()) {
+      createMarkerIfPossible();
+    }
+    replica.applyChange(version, parsed);
+    writeBack.recordChange(parsed);
+  }
+
+  /** Redo replaces a directory that has neither a state file nor a marker, whatever it holds. */
+  private boolean needsMarker() {
+    return flushedState == null && !dirtyMarker.isDurable();
+  }
+
+  private void createMarkerIfPossible() throws IOException {
+    try {
+      dirtyMarker.createIfAbsent();
+    } catch (IOException e) {
+      if (!FullDisk.isNoSpaceError(e)) {
+        throw e;
+      }
+    }
   }
 
   @Override
@@ -118,6 +148,7 @@ final class VolumeCopyStore implements CopyStore {
       if (state.equals(flushedState)) {
         return;
       }
+      writeBack.writeAll();
       Path directory = files.getDirectory();
       Path nextFile = directory.resolve(VolumeState.NEXT_FILE_NAME);
       try (SparseFile output = SparseFile.open(nextFile, SparseFile.Mode.CREATE)) {
@@ -139,7 +170,7 @@ final class VolumeCopyStore implements CopyStore {
       InputStream body, PayloadFiles payloads, ProgressListener listener) throws IOException {
     PreparedBatch batch = PreparedBatch.readFrom(body, files.getGeometry(), files.getHasher());
     verifySumsOnce();
-    files.awaitBacklog();
+    writeBack.awaitBacklog();
     return batch;
   }
 
@@ -160,40 +191,14 @@ final class VolumeCopyStore implements CopyStore {
   @Override
   public void read(InputStream request, OutputStream response, ReadFallback fallback)
       throws IOException {
-    serveReads(ChangeOverlay.EMPTY, request, response);
-  }
-
-  /**
-   * Until redo has overwritten them, the chunks and sums that a crash tore fail their checks. The
-   * sums are verified by a client's first request, which follows redo.
-   */
-  @Override
-  public Optional<OverlayReader> findOverlayReader() {
-    return sumsVerified || !needsRedo() ? Optional.of(this::readWithChanges) : Optional.empty();
-  }
-
-  private void readWithChanges(List<Change> changes, InputStream request, OutputStream response)
-      throws IOException {
-    List<ChunkRun> runs = new ArrayList<>();
-    for (Change change : changes) {
-      if (!change.getBody().isEmpty()) {
-        runs.addAll(parseChange(change.getBody()).getRunsList());
-      }
-    }
-    serveReads(
-        new ChangeOverlay(runs, changes.getLast().getReceipt().getVersion()), request, response);
-  }
-
-  private void serveReads(ChangeOverlay overlay, InputStream request, OutputStream response)
-      throws IOException {
     verifySumsOnce();
-    new ReplicaReader(replica, overlay)
+    new ReplicaReader(replica)
         .serveReads(BlockRead.readBatch(request, files.getGeometry()), response);
   }
 
   @Override
   public void patchDamage(List<SnapshotSource> peers, SavedDataTarget target) throws IOException {
-    new VolumePatcher(replica, peers, new SavedImages(files.getDirectory(), target)).patchGroups();
+    new VolumePatcher(replica, writeBack, peers, new SavedImages(files.getDirectory(), target)).patchGroups();
   }
 
   @Override
@@ -204,6 +209,7 @@ final class VolumeCopyStore implements CopyStore {
   /** Reads all data whatever {@code checkContent} is, because the digest covers it. */
   @Override
   public void verify(boolean checkContent) throws IOException {
+    boolean isWritten = tryWriteAll();
     if (checkContent) {
       PageCache.reloadFile(files.getDirectory().resolve(VolumeState.FILE_NAME));
     }
@@ -216,7 +222,22 @@ final class VolumeCopyStore implements CopyStore {
         verifier.verifyContent();
       }
     }
-    dirtyMarker.recordVerification();
+    if (isWritten) {
+      dirtyMarker.recordVerification();
+    }
+  }
+
+  /** Returns false if the disk is too full. The log then holds what a check finds in memory. */
+  private boolean tryWriteAll() throws IOException {
+    try {
+      writeBack.writeAll();
+      return true;
+    } catch (IOException e) {
+      if (!WriteBack.isSpaceFailure(e)) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   @Override
@@ -226,7 +247,7 @@ final class VolumeCopyStore implements CopyStore {
 
   @Override
   public void verifyOverwrittenData() throws IOException {
-    files.awaitWrites(ChunkRange.ALL);
+    writeBack.writeAll();
     guard.verifyNoSavedChunks();
     List<String> names = ForeignEntries.listNames(files.getDirectory());
     if (!names.isEmpty()) {
@@ -262,7 +283,7 @@ final class VolumeCopyStore implements CopyStore {
 
   @Override
   public boolean needsSyncToApply() {
-    return !dirtyMarker.isDurable();
+    return needsMarker() || WriteBackPool.PROCESS.isOverLimit();
   }
 
   @Override
@@ -323,6 +344,8 @@ final class VolumeCopyStore implements CopyStore {
 
   @Override
   public void close() {
+    writeBack.stopWriting();
+    files.getPendingChanges().discardAll();
     files.close();
     dirtyMarker.close();
     deleteMarkerIfClean();
@@ -344,7 +367,7 @@ final class VolumeCopyStore implements CopyStore {
         loggedVersions.add(version);
         for (ChunkRun run : parseChange(change.getBody()).getRunsList()) {
           tornChunks.add(ChunkRange.ofRun(run).toRange());
-          expectations.add(guard.createExpectation(version, run));
+          expectations.add(guard.createExpectation(version, run, Map.of()));
         }
       }
     }

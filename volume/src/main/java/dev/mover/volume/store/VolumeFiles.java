@@ -1,5 +1,7 @@
 package dev.mover.volume.store;
 
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 import static dev.mover.volume.VolumeGeometry.GROUP_BYTES;
 import static dev.mover.volume.VolumeGeometry.GROUP_CHUNKS;
@@ -30,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The three sparse files of a replica: the raw data, a hash for each chunk, and a sum of hashes for
- * each group. Callers order the reads and writes of any one group.
+ * each group. Reads show the {@link PendingChanges} on top of them. Callers order the reads and
+ * writes of any one group, except for the write-back of those changes.
  */
 final class VolumeFiles implements Closeable {
   static final int SUMS_PER_PAGE = PAGE_BYTES / HASH_BYTES;
@@ -50,7 +53,7 @@ final class VolumeFiles implements Closeable {
   private final DataFile dataFile;
   private final SparseFile hashes;
   private final SparseFile sums;
-  private final BackgroundWriter writer;
+  private final PendingChanges pending;
   private final SumFingerprints fingerprints;
 
   /**
@@ -86,9 +89,13 @@ final class VolumeFiles implements Closeable {
       openFiles.forEach(SparseFile::close);
       throw e;
     }
-    writer = original != null ? original.writer : new BackgroundWriter(data);
+    pending = original != null ? original.pending : new PendingChanges();
     nonZeroGroups = original != null ? original.nonZeroGroups : new BitSet();
     fingerprints = original != null ? original.fingerprints : new SumFingerprints();
+  }
+
+  PendingChanges getPendingChanges() {
+    return pending;
   }
 
   SumFingerprints getFingerprints() {
@@ -116,21 +123,20 @@ final class VolumeFiles implements Closeable {
   ChunkContent readUnverifiedGroup(int group) throws IOException {
     ChunkRange range = ChunkRange.ofGroup(group, geometry);
     return new ChunkContent(
-        range,
-        readBytes(hashes, (long) group * PAGE_BYTES, PAGE_BYTES),
-        readData(range, Caching.BULK));
+        range, readUnverifiedPage(group, pending.copyGroup(group)), readData(range, Caching.BULK));
   }
 
-  /** Reads a range within one group, except for its long holes. */
+  /**
+   * Reads a range within one group, except for its long holes. A chunk that a concurrent change
+   * modifies may be old, new or torn.
+   */
   ByteString readData(ChunkRange range, Caching caching) throws IOException {
-    awaitWrites(range);
-    return readDataDuringWrites(range, caching);
-  }
-
-  /** Like {@link #readData}, but a chunk that is being written may be old, new or torn. */
-  ByteString readDataDuringWrites(ChunkRange range, Caching caching) throws IOException {
-    return ChunkContent.readSparseData(
-        range, findStoredRuns(range), run -> dataFile.readRange(run, caching));
+    PendingGroup changes = pending.copyGroup(range.getFirstGroup());
+    boolean isPending = changes != null && changes.coversRange(range);
+    ByteString stored =
+        ChunkContent.readSparseData(
+            range, isPending ? List.of() : findStoredRuns(range), run -> dataFile.readRange(run, caching));
+    return changes == null ? stored : changes.overlayData(range, stored);
   }
 
   /** Reads a range within one group. The hashes are verified, and the data is not. */
@@ -147,8 +153,13 @@ final class VolumeFiles implements Closeable {
 
   /** Returns the hashes of a group after verifying them against the group's sum. */
   byte[] readHashPage(int group) throws IOException {
-    byte[] page = readBytes(hashes, (long) group * PAGE_BYTES, PAGE_BYTES);
-    byte[] sum = readBytes(sums, (long) group * HASH_BYTES, HASH_BYTES);
+    PendingGroup changes = pending.copyGroup(group);
+    ByteString pendingSum = changes == null ? null : changes.findSum();
+    byte[] page = readUnverifiedPage(group, changes);
+    byte[] sum =
+        pendingSum != null
+            ? pendingSum.toByteArray()
+            : readBytes(sums, (long) group * HASH_BYTES, HASH_BYTES);
     Digest expectedSum = Digest.fromHash(sum, 0);
     if (!Digest.fromHashes(page).equals(expectedSum)) {
       throw new CorruptCopyException(
@@ -182,19 +193,37 @@ final class VolumeFiles implements Closeable {
   }
 
   byte[] readSumPage(int pageIndex) throws IOException {
-    return readBytes(sums, (long) pageIndex * PAGE_BYTES, PAGE_BYTES);
+    long pageChunks = (long) SUMS_PER_PAGE * GROUP_CHUNKS;
+    List<GroupSum> pendingSums =
+        pending.listSums(new ChunkRange(pageIndex * pageChunks, (pageIndex + 1) * pageChunks));
+    byte[] page = readBytes(sums, (long) pageIndex * PAGE_BYTES, PAGE_BYTES);
+    pendingSums.forEach(sum -> sum.getSum().copyTo(page, sum.getGroup() % SUMS_PER_PAGE * HASH_BYTES));
+    return page;
   }
 
   /** Returns the indexes of the pages of group sums that are not holes. */
   BitSet findSumPages() throws IOException {
-    return findAllocatedUnits(sums, PAGE_BYTES);
+    BitSet pendingGroups = pending.listGroups(ChunkRange.ALL);
+    BitSet pages = findAllocatedUnits(sums, PAGE_BYTES);
+    pendingGroups.stream().forEach(group -> pages.set(group / SUMS_PER_PAGE));
+    return pages;
   }
 
   /** Returns the groups that have data, hashes or a sum, whether or not the three agree. */
   BitSet findOccupiedGroups() throws IOException {
-    BitSet groups = findAllocatedUnits(data, GROUP_BYTES);
-    groups.or(findAllocatedUnits(hashes, PAGE_BYTES));
-    for (int pageIndex : findSumPages().stream().toArray()) {
+    return findOccupiedGroups(ChunkRange.ALL);
+  }
+
+  /** Like {@link #findOccupiedGroups()}. The result may have groups outside {@code range}. */
+  private BitSet findOccupiedGroups(ChunkRange range) throws IOException {
+    int first = range.getFirstGroup();
+    int last = range.getLastGroup();
+    BitSet groups = pending.listGroups(range);
+    groups.or(findAllocatedUnits(data, GROUP_BYTES, first, last));
+    groups.or(findAllocatedUnits(hashes, PAGE_BYTES, first, last));
+    BitSet pages =
+        findAllocatedUnits(sums, PAGE_BYTES, first / SUMS_PER_PAGE, last / SUMS_PER_PAGE);
+    for (int pageIndex : pages.stream().toArray()) {
       markDifferentSums(pageIndex, new byte[PAGE_BYTES], groups);
     }
     return groups;
@@ -236,11 +265,21 @@ final class VolumeFiles implements Closeable {
     hashes.reloadRange((long) group * PAGE_BYTES, PAGE_BYTES);
   }
 
-  void prefetchData(long offsetBytes, long lengthBytes) throws IOException {
-    data.prefetchRange(offsetBytes, lengthBytes);
+  /** Starts reading what {@link #readData} will need of the device. */
+  void prefetchData(ChunkRange range) throws IOException {
+    PendingGroup changes = pending.copyGroup(range.getFirstGroup());
+    if (changes == null
+        || range.getFirstGroup() != range.getLastGroup()
+        || !changes.coversRange(range)) {
+      prefetchStoredData(range);
+    }
   }
 
-  /** Like {@link #readData}, for the background write that other reads of the range wait for. */
+  void prefetchStoredData(ChunkRange range) throws IOException {
+    data.prefetchRange(range.getOffsetBytes(), range.getLengthBytes());
+  }
+
+  /** Like {@link #readData}, without the pending changes. */
   ByteString readDataBeforeWrite(ChunkRange range, Caching caching) throws IOException {
     boolean isHole = data.findData(range.getOffsetBytes()) >= range.end() * CHUNK_BYTES;
     return ChunkContent.readSparseData(
@@ -257,7 +296,26 @@ final class VolumeFiles implements Closeable {
    * holes, or empty if that takes more than {@code maxRangeCount}. It reads no hash.
    */
   Optional<List<ChunkRange>> listDataRanges(int maxRangeCount) throws IOException {
-    awaitWrites(ChunkRange.ALL);
+    RangeSet<Long> chunks = TreeRangeSet.create();
+    for (int group : pending.listGroups(ChunkRange.ALL).stream().toArray()) {
+      PendingGroup changes = pending.copyGroup(group);
+      if (changes != null) {
+        ChunkRange range = ChunkRange.ofGroup(group, geometry);
+        range
+            .selectChunks(index -> changes.findChunk(range.start() + index) != null)
+            .forEach(run -> chunks.add(run.toRange()));
+      }
+    }
+    Optional<List<ChunkRange>> stored = listStoredRanges(maxRangeCount);
+    if (chunks.isEmpty() || stored.isEmpty()) {
+      return stored;
+    }
+    stored.get().forEach(range -> chunks.add(range.toRange()));
+    return Optional.of(chunks.asRanges().stream().map(ChunkRange::ofRange).toList())
+        .filter(ranges -> ranges.size() <= maxRangeCount);
+  }
+
+  private Optional<List<ChunkRange>> listStoredRanges(int maxRangeCount) throws IOException {
     List<ChunkRange> ranges = new ArrayList<>();
     for (long start = data.findData(0) / CHUNK_BYTES;
         start < geometry.getChunkCount();
@@ -277,7 +335,7 @@ final class VolumeFiles implements Closeable {
     return Optional.of(ranges);
   }
 
-  /** Returns the unverified hash prefixes of {@code range}, or empty if all are holes. */
+  /** Returns the stored, unverified hash prefixes of {@code range}, or empty if all are holes. */
   ByteString readHashPrefixes(ChunkRange range) throws IOException {
     List<ChunkRange> parts = findAllocatedParts(hashes, HASH_BYTES, range);
     byte[] prefixes = new byte[parts.isEmpty() ? 0 : (int) range.getCount() * PREFIX_BYTES];
@@ -289,40 +347,70 @@ final class VolumeFiles implements Closeable {
     return UnsafeByteOperations.unsafeWrap(prefixes);
   }
 
-  /**
-   * Like {@link #writeRun} for the runs of the change with {@code version}, but returns before
-   * {@code guard} has checked the old data and the new is written; reads and syncs wait for that.
-   */
-  void startRuns(long version, List<ChunkRun> runs, OverwriteGuard guard) throws IOException {
-    List<BackgroundWriter.Write> writes = new ArrayList<>(runs.size());
-    for (ChunkRun run : runs) {
-      OverwriteGuard.Expectation expectation = guard.createExpectation(version, run);
-      writeHashes(run);
-      writes.add(
-          new BackgroundWriter.Write(
-              run,
-              caching -> {
-                guard.checkRun(expectation, caching);
-                dataFile.writeRun(run, caching);
-              }));
+  /** Makes {@code change} pending. It writes nothing, and reads only for a run of zeros. */
+  void addChange(long version, VolumeChange change) throws IOException {
+    BitSet storedGroups = new BitSet();
+    for (ChunkRun run : change.getRunsList()) {
+      ChunkRange range = ChunkRange.ofRun(run);
+      if (run.getData().isEmpty() && range.getCount() < GROUP_CHUNKS) {
+        storedGroups.set(range.getFirstGroup(), range.getLastGroup() + 1);
+      } else if (run.getData().isEmpty()) {
+        storedGroups.or(findOccupiedGroups(range));
+      }
     }
-    writer.startWrites(writes);
-  }
-
-  /** Waits for the writes to {@code range} that {@link #startRuns} has started. */
-  void awaitWrites(ChunkRange range) throws IOException {
-    writer.awaitWrites(range);
-  }
-
-  /** See {@link BackgroundWriter#awaitBacklog}. */
-  void awaitBacklog() {
-    writer.awaitBacklog();
+    pending.addChange(version, change, storedGroups);
+    for (ChunkRun run : change.getRunsList()) {
+      if (run.getData().isEmpty()) {
+        recordZeros(ChunkRange.ofRun(run));
+      }
+    }
+    change.getSumsList().forEach(this::recordSum);
   }
 
   /** Writes data and hashes. A run of zeros also clears the sums of the groups that it covers. */
   void writeRun(ChunkRun run, Caching caching) throws IOException {
+    storeRun(run, caching);
+    if (run.getData().isEmpty()) {
+      ChunkRange range = ChunkRange.ofRun(run);
+      long startGroup = Math.ceilDiv(range.start(), GROUP_CHUNKS);
+      clearUnits(sums, startGroup, range.end() / GROUP_CHUNKS, HASH_BYTES);
+      recordZeros(range);
+    }
+  }
+
+  /** Writes the data and hashes of a pending run. */
+  void storeRun(ChunkRun run, Caching caching) throws IOException {
     dataFile.writeRun(run, caching);
-    writeHashes(run);
+    ChunkRange range = ChunkRange.ofRun(run);
+    if (run.getData().isEmpty()) {
+      clearUnits(hashes, range.start(), range.end(), HASH_BYTES);
+    } else {
+      hashes.write(range.start() * HASH_BYTES, run.getHashes());
+    }
+  }
+
+  /** Writes pending sums, and frees each page of sums that they leave empty. */
+  void storeSums(List<GroupSum> groupSums) throws IOException {
+    BitSet clearedPages = new BitSet();
+    synchronized (sums) {
+      for (GroupSum sum : groupSums) {
+        storeSum(sum);
+        if (!isNonZero(sum)) {
+          clearedPages.set(sum.getGroup() / SUMS_PER_PAGE);
+        }
+      }
+      for (int pageIndex : clearedPages.stream().toArray()) {
+        byte[] page = readBytes(sums, (long) pageIndex * PAGE_BYTES, PAGE_BYTES);
+        if (ChunkHashes.countAllocated(page) == 0) {
+          clearUnits(sums, pageIndex, pageIndex + 1L, PAGE_BYTES);
+        }
+      }
+    }
+  }
+
+  /** See {@link SparseFile#startWriteback}. */
+  void startWriteback() throws IOException {
+    data.startWriteback();
   }
 
   /** Like {@link #writeRun}, for non-zero chunks that are not on the heap. */
@@ -335,11 +423,13 @@ final class VolumeFiles implements Closeable {
 
   /** Writes a group's sum, and frees its page of hashes if the group is empty. */
   void writeSum(GroupSum sum) throws IOException {
+    recordSum(sum);
+    storeSum(sum);
+  }
+
+  private void storeSum(GroupSum sum) throws IOException {
     long group = sum.getGroup();
-    boolean isNonZero = ChunkHashes.isAllocated(sum.getSum().toByteArray(), 0);
-    setNonZero(group, group + 1, isNonZero);
-    fingerprints.setSum(group, sum.getSum().toByteArray());
-    if (isNonZero) {
+    if (isNonZero(sum)) {
       sums.write(group * HASH_BYTES, sum.getSum());
     } else {
       clearUnits(sums, group, group + 1, HASH_BYTES);
@@ -356,7 +446,7 @@ final class VolumeFiles implements Closeable {
 
   /**
    * Makes a group's hashes and sum agree, if two of them and {@code otherPage} agree. Returns
-   * whether they do afterwards.
+   * whether they do afterwards. The group has no pending change.
    */
   boolean patchHashPage(int group, byte[] otherPage) throws IOException {
     byte[] page = readBytes(hashes, (long) group * PAGE_BYTES, PAGE_BYTES);
@@ -381,9 +471,8 @@ final class VolumeFiles implements Closeable {
     BulkTasks.runAll(findOccupiedGroups().stream().iterator(), this::recomputeGroupHashes);
   }
 
-  /** Makes the files durable in one round with {@code otherPaths}. */
+  /** Makes the files, without the pending changes, durable in one round with {@code otherPaths}. */
   void syncFiles(List<Path> otherPaths) throws IOException {
-    awaitWrites(ChunkRange.ALL);
     DurableFiles.sync(
         Stream.concat(
                 Stream.of(DATA_FILE, HASH_FILE, SUM_FILE).map(directory::resolve),
@@ -393,22 +482,31 @@ final class VolumeFiles implements Closeable {
 
   @Override
   public void close() {
-    writer.awaitIdle();
     openFiles.forEach(SparseFile::close);
   }
 
-  private void writeHashes(ChunkRun run) throws IOException {
-    ChunkRange range = ChunkRange.ofRun(run);
-    if (run.getData().isEmpty()) {
-      clearUnits(hashes, range.start(), range.end(), HASH_BYTES);
-      long startGroup = Math.ceilDiv(range.start(), GROUP_CHUNKS);
-      long endGroup = Math.max(startGroup, range.end() / GROUP_CHUNKS);
-      clearUnits(sums, startGroup, endGroup, HASH_BYTES);
-      setNonZero(startGroup, endGroup, false);
-      fingerprints.clearSums(startGroup, endGroup);
-    } else {
-      hashes.write(range.start() * HASH_BYTES, run.getHashes());
+  private byte[] readUnverifiedPage(int group, @Nullable PendingGroup changes) throws IOException {
+    byte[] page = readBytes(hashes, (long) group * PAGE_BYTES, PAGE_BYTES);
+    if (changes != null) {
+      changes.overlayHashes(page);
     }
+    return page;
+  }
+
+  private void recordZeros(ChunkRange range) {
+    long startGroup = Math.ceilDiv(range.start(), GROUP_CHUNKS);
+    long endGroup = Math.max(startGroup, range.end() / GROUP_CHUNKS);
+    setNonZero(startGroup, endGroup, false);
+    fingerprints.clearSums(startGroup, endGroup);
+  }
+
+  private void recordSum(GroupSum sum) {
+    setNonZero(sum.getGroup(), sum.getGroup() + 1L, isNonZero(sum));
+    fingerprints.setSum(sum.getGroup(), sum.getSum().toByteArray());
+  }
+
+  private static boolean isNonZero(GroupSum sum) {
+    return ChunkHashes.isAllocated(sum.getSum().toByteArray(), 0);
   }
 
   private boolean isKnownNonZero(int group) {
@@ -507,8 +605,14 @@ final class VolumeFiles implements Closeable {
   }
 
   private static BitSet findAllocatedUnits(SparseFile file, int unitBytes) throws IOException {
+    return findAllocatedUnits(file, unitBytes, 0, Integer.MAX_VALUE);
+  }
+
+  private static BitSet findAllocatedUnits(
+      SparseFile file, int unitBytes, int firstUnit, int lastUnit) throws IOException {
     BitSet units = new BitSet();
-    for (long offset = file.findData(0); offset != SparseFile.NO_DATA; ) {
+    for (long offset = file.findData((long) firstUnit * unitBytes);
+        offset != SparseFile.NO_DATA && offset / unitBytes <= lastUnit; ) {
       int unit = Math.toIntExact(offset / unitBytes);
       units.set(unit);
       offset = file.findData((unit + 1L) * unitBytes);

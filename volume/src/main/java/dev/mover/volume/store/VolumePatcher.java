@@ -33,10 +33,12 @@ final class VolumePatcher {
 
   private final VolumeReplica replica;
   private final VolumeFiles files;
+  private final WriteBack writeBack;
   private final List<SnapshotSource> peers;
   private final SavedImages savedImages;
 
-  VolumePatcher(VolumeReplica replica, List<SnapshotSource> peers, SavedImages savedImages) {
+  VolumePatcher(VolumeReplica replica, WriteBack writeBack, List<SnapshotSource> peers, SavedImages savedImages) {
+    this.writeBack = writeBack;
     this.savedImages = savedImages;
     this.replica = replica;
     this.files = replica.getFiles();
@@ -115,6 +117,7 @@ final class VolumePatcher {
 
   /** Returns false if the hashes that the group should have are unknown. */
   private boolean mergeHashes(ChunkRange range, ChunkContent offered) throws IOException {
+    writeBack.writeUrgently(range);
     return files.patchHashPage(
         range.getFirstGroup(), Arrays.copyOf(offered.getHashes(), ChunkHashes.PAGE_BYTES));
   }

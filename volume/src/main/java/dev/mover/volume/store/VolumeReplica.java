@@ -61,14 +61,14 @@ final class VolumeReplica {
   }
 
   /** {@code change} is null if its body is empty. */
-  void applyChange(long version, @Nullable VolumeChange change, OverwriteGuard guard)
+  void applyChange(long version, @Nullable VolumeChange change)
       throws IOException {
     lock.writeLock().lock();
     try {
       state =
           change == null
               ? new VolumeState(version, state.digest(), state.allocatedChunkCount())
-              : writeChange(version, change, guard);
+              : addChange(version, change);
     } finally {
       lock.writeLock().unlock();
     }
@@ -109,19 +109,15 @@ final class VolumeReplica {
       BitSet unread = new BitSet();
       unread.set(0, parts.size());
       for (int passCount = 1; ; passCount++) {
-        source.awaitWrites(range);
         for (int index : unread.stream().toArray()) {
           data[index] =
-              source.readDataDuringWrites(parts.get(index), caching.apply(parts.get(index)));
+              source.readData(parts.get(index), caching.apply(parts.get(index)));
         }
         if (watch.countModifiedGroups() <= MAX_LOCKED_GROUP_COUNT
             || passCount >= MAX_UNLOCKED_PASS_COUNT) {
           lock.readLock().lock();
           try {
-            // Waiting for a long trim with the lock would stop the log's apply thread.
-            if (!watch.hasLongTrim()) {
-              return completeRead(source, parts, data, watch.takeModifiedGroups());
-            }
+            return completeRead(source, parts, data, watch.takeModifiedGroups());
           } finally {
             lock.readLock().unlock();
           }
@@ -145,17 +141,14 @@ final class VolumeReplica {
     return contents;
   }
 
-  private VolumeState writeChange(long version, VolumeChange change, OverwriteGuard guard)
+  private VolumeState addChange(long version, VolumeChange change)
       throws IOException {
-    files.startRuns(version, change.getRunsList(), guard);
-    // A read whose watch opens too late for this loop waits for the writes started above.
+    files.addChange(version, change);
+    // A read whose watch opens too late for this loop finds the change pending.
     for (ChunkRun run : change.getRunsList()) {
       ChunkRange range = ChunkRange.ofRun(run);
-      readWatches.forEach(watch -> watch.recordWrite(range, BackgroundWriter.isLongTrim(run)));
+      readWatches.forEach(watch -> watch.recordWrite(range));
       tracker.recordRun(version, run);
-    }
-    for (GroupSum sum : change.getSumsList()) {
-      files.writeSum(sum);
     }
     return new VolumeState(
         version, Digest.fromBytes(change.getDigest()), change.getAllocatedChunkCount());

@@ -24,9 +24,11 @@ class LostWriteTest extends TemporaryDirectoryTest {
     Path path = directory.resolve("leader");
     try (TestVolume leader = TestVolume.create(path, SIZE_BYTES)) {
       leader.write(createWrite(0, CHUNK_BYTES, 1));
+      leader.writeBack();
       byte[] hashes = Files.readAllBytes(path.resolve("hashes"));
       byte[] sums = Files.readAllBytes(path.resolve("sums"));
       leader.write(createWrite(CHUNK_BYTES, CHUNK_BYTES, 2));
+      leader.writeBack();
       overwriteBytes(path.resolve("hashes"), 0, hashes);
       overwriteBytes(path.resolve("sums"), 0, sums);
 

@@ -166,6 +166,7 @@ class OverwriteGuardTest extends TemporaryDirectoryTest {
       modifyFollower();
       follower.applyChange(changes.get(2));
       assertThat(follower.read(GROUP_BYTES, CHUNK_BYTES)).containsOnly(3);
+      follower.writeBack();
 
       follower.getStore().discardOverwrittenData(2);
       assertThat(getFollowerPath().resolve(OverwrittenChunks.FILE_NAME)).exists();

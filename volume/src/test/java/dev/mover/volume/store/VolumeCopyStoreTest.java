@@ -133,10 +133,10 @@ class VolumeCopyStoreTest extends TemporaryDirectoryTest {
   }
 
   @Example
-  void onlyTheFirstChangeToCleanFilesNeedsASync() throws IOException {
+  void onlyTheFirstChangeToANewReplicaNeedsASync() throws IOException {
     try (TestVolume volume = TestVolume.create(directory, SIZE_BYTES)) {
       for (int round = 1; round <= 2; round++) {
-        assertThat(volume.getStore().needsSyncToApply()).isTrue();
+        assertThat(volume.getStore().needsSyncToApply()).isEqualTo(round == 1);
         volume.write(TestVolume.createWrite(0, CHUNK_BYTES, round));
         assertThat(volume.getStore().needsSyncToApply()).isFalse();
         volume.getStore().flush();

@@ -45,7 +45,7 @@ class VolumeReplicaTest {
   }
 
   @Test
-  void readThatALongTrimOvertakesIsRepeatedWithoutTheLock() throws IOException {
+  void readThatALongTrimOvertakesShowsItWithoutASecondPass() throws IOException {
     AtomicInteger unlockedPassCount = new AtomicInteger();
 
     ChunkContent content =
@@ -62,7 +62,7 @@ class VolumeReplicaTest {
                 })
             .getFirst();
 
-    assertThat(unlockedPassCount).hasValue(2);
+    assertThat(unlockedPassCount).hasValue(1);
     assertThat(content.getVerifiedData(replica.getFiles().getHasher(), "the replica").toByteArray())
         .containsOnly(0);
   }

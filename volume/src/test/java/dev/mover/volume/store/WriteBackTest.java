@@ -1,0 +1,241 @@
+package dev.mover.volume.store;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static dev.mover.volume.TestVolume.createWrite;
+import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
+import static dev.mover.volume.VolumeGeometry.GROUP_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mover.protocol.Change;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
+import dev.mover.runtime.time.Conditions;
+import dev.mover.storage.spi.InsufficientSpaceException;
+import dev.mover.storage.spi.SpaceAccount;
+import dev.mover.volume.BlockWrite;
+import dev.mover.volume.TestVolume;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A replica answers alike whether a change is in memory, being written, or in the files. */
+final class WriteBackTest {
+  private static final int SIZE_BYTES = 4 * GROUP_BYTES + 512;
+  private static final MemoryPool POOL = MemoryPool.VOLUME_WRITEBACK;
+
+  private static final class FakeAccount implements SpaceAccount {
+    final AtomicLong pendingBytes = new AtomicLong();
+    volatile boolean isFull;
+
+    @Override
+    public void addPendingBytes(long byteCount) {
+      pendingBytes.addAndGet(byteCount);
+    }
+
+    @Override
+    public void checkAllocation(long byteCount) throws InsufficientSpaceException {
+      if (isFull) {
+        throw new InsufficientSpaceException("the disk is full");
+      }
+    }
+  }
+
+  private final FakeAccount account = new FakeAccount();
+  private final VolumeModel model = new VolumeModel(SIZE_BYTES);
+  @TempDir Path directory;
+  private TestVolume volume;
+  private long otherUsageBytes;
+
+  @BeforeEach
+  void createReplica() throws IOException {
+    volume = TestVolume.create(directory, SIZE_BYTES);
+    volume.getStore().flush();
+    volume.getStore().setSpaceAccount(account);
+  }
+
+  @AfterEach
+  void closeReplica() {
+    addOtherUsage(-otherUsageBytes);
+    volume.getStore().close();
+    assertThat(account.pendingBytes).hasValue(0);
+  }
+
+  @Test
+  void shortWritesTouchNoFileBeforeAFlush() throws IOException {
+    for (int value = 1; value <= 100; value++) {
+      volume.write(createWrite(CHUNK_BYTES, CHUNK_BYTES, value));
+    }
+
+    assertThat(volume.read(CHUNK_BYTES, CHUNK_BYTES)).containsOnly(100);
+    for (String name : List.of("data", "hashes", "sums")) {
+      assertThat(Files.readAllBytes(directory.resolve(name))).containsOnly(0);
+    }
+    assertThat(DirtyMarker.isPresent(directory)).isFalse();
+    assertThat(account.pendingBytes).hasValue(2L * CHUNK_BYTES);
+
+    volume.getStore().flush();
+
+    assertThat(readStoredByte(CHUNK_BYTES)).isEqualTo(100);
+    assertThat(account.pendingBytes).hasValue(0);
+  }
+
+  @Test
+  void longWriteReachesTheImageWithoutAFlush() throws Exception {
+    volume.write(createWrite(0, GROUP_BYTES, 7));
+
+    awaitWriteBack();
+    assertThat(readStoredByte(GROUP_BYTES - 1)).isEqualTo(7);
+  }
+
+  @Test
+  void shortWriteReachesTheImageOnceThePoolIsHalfFull() throws Exception {
+    volume.write(createWrite(0, CHUNK_BYTES, 7));
+
+    addOtherUsage(MemoryBudget.PROCESS.getLimitBytes(POOL) / 2);
+
+    awaitWriteBack();
+    assertThat(readStoredByte(0)).isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void readsAreRightWhileTheDiskIsFullAtRandomTimes(int seed) throws IOException {
+    Random random = new Random(seed);
+    for (int round = 0; round < 60; round++) {
+      account.isFull = random.nextInt(3) > 0;
+      model.writeRandomBatches(volume, random, 2);
+      int offset = random.nextInt(SIZE_BYTES);
+      model.assertRangeMatches(volume, offset, 1 + random.nextInt(SIZE_BYTES - offset));
+      if (round % 10 == 0) {
+        model.assertMatches(volume);
+      }
+    }
+    account.isFull = false;
+    volume.getStore().flush();
+    volume.getStore().close();
+
+    volume = TestVolume.open(directory, SIZE_BYTES);
+    model.assertMatches(volume);
+    volume.getStore().verifyOverwrittenData();
+  }
+
+  @Test
+  void readsAreRightDuringConcurrentFlushes() throws Exception {
+    AtomicBoolean isFinished = new AtomicBoolean();
+    CompletableFuture<Void> flushes =
+        CompletableFuture.runAsync(
+            () -> {
+              while (!isFinished.get()) {
+                assertThatCode(volume::writeBack).doesNotThrowAnyException();
+              }
+            });
+    Random random = new Random(5);
+    try {
+      for (int round = 0; round < 200; round++) {
+        model.writeRandomBatches(volume, random, 1);
+        model.assertRangeMatches(volume, 0, SIZE_BYTES);
+      }
+    } finally {
+      isFinished.set(true);
+    }
+    flushes.get();
+    model.assertMatches(volume);
+    volume.getStore().verifyOverwrittenData();
+  }
+
+  @Test
+  void fullDiskFailsAFlushOnlyUntilSpaceReturns() throws IOException {
+    account.isFull = true;
+    volume.write(createWrite(0, CHUNK_BYTES, 1));
+    assertThatThrownBy(volume.getStore()::flush).isInstanceOf(InsufficientSpaceException.class);
+    volume.write(createWrite(1, 1, 2));
+
+    account.isFull = false;
+    volume.getStore().flush();
+
+    assertThat(Files.readAllBytes(directory.resolve("data"))).startsWith(1, 2, 1);
+  }
+
+  @Test
+  void changeIsRefusedWhileAFullDiskKeepsThePoolOverItsLimit() throws IOException {
+    account.isFull = true;
+    volume.write(createWrite(0, CHUNK_BYTES, 1));
+    addOtherUsage(MemoryBudget.PROCESS.getLimitBytes(POOL));
+
+    assertThatThrownBy(() -> volume.write(createWrite(0, CHUNK_BYTES, 2)))
+        .isInstanceOf(InsufficientSpaceException.class);
+    assertThat(volume.read(0, 1)).containsExactly(1);
+  }
+
+  @Test
+  void replicaIsRedoneAndReadOnAFullDiskAfterACrash() throws IOException {
+    List<Change> changes = new ArrayList<>(model.writeRandomBatches(volume, new Random(6), 8));
+    volume.close();
+    account.isFull = true;
+
+    volume = TestVolume.open(directory, SIZE_BYTES);
+    volume.getStore().setSpaceAccount(account);
+    for (Change change : changes) {
+      volume.applyChange(change);
+    }
+
+    model.assertRangeMatches(volume, 0, SIZE_BYTES);
+  }
+
+  @Test
+  void crashAfterAChangeThatRedoMergesIntoALaterOneIsNoModification() throws IOException {
+    List<Change> changes = new ArrayList<>();
+    changes.add(volume.write(createWrite(0, CHUNK_BYTES, 1)));
+    volume.writeBack();
+    changes.add(volume.write(createWrite(0, CHUNK_BYTES, 2)));
+    changes.add(volume.write(BlockWrite.ofZeros(0, CHUNK_BYTES)));
+    volume.getStore().close();
+
+    volume = TestVolume.open(directory, SIZE_BYTES);
+    for (Change change : changes) {
+      volume.applyChange(change);
+    }
+
+    volume.getStore().verifyOverwrittenData();
+    assertThat(readStoredByte(0)).isZero();
+  }
+
+  @Test
+  void failedWriteFailsEveryLaterChangeAndFlush() throws IOException {
+    volume.write(createWrite(0, CHUNK_BYTES, 1));
+    Files.createDirectory(directory.resolve(DirtyMarker.FILE_NAME));
+    assertThatThrownBy(volume.getStore()::flush).isInstanceOf(IOException.class);
+    Files.delete(directory.resolve(DirtyMarker.FILE_NAME));
+
+    assertThatThrownBy(volume.getStore()::flush).hasMessageContaining("an earlier write");
+    assertThatThrownBy(() -> volume.write(createWrite(0, CHUNK_BYTES, 2)))
+        .hasMessageContaining("an earlier write");
+  }
+
+  private void awaitWriteBack() {
+    Conditions.waitUntil(() -> account.pendingBytes.get() == 0, Duration.ofMinutes(1));
+  }
+
+  private void addOtherUsage(long byteCount) {
+    otherUsageBytes += byteCount;
+    MemoryBudget.PROCESS.addUsage(POOL, byteCount);
+  }
+
+  private int readStoredByte(int offset) throws IOException {
+    return Files.readAllBytes(directory.resolve("data"))[offset];
+  }
+}

@@ -154,6 +154,24 @@ public final class Router implements ResourceAccess {
   }
 
   @Override
+  public Optional<ByteString> readAsWriter(
+      String resourceId, WriterFence fence, ByteString body, Deadline deadline) throws IOException {
+    ReadRequest.Builder request =
+        ReadRequest.newBuilder()
+            .setExpectedName(ANY_NAME)
+            .setAttachment(fence.getAttachment())
+            .setGatewayInstanceId(requestIdPrefix);
+    HoldTimer timer = withDeadline(deadline).createTimer(Duration.ZERO);
+    RoutedRequest routed = createRead(RequestClass.UNLIMITED, resourceId, timer);
+    try (Answer answer =
+        routed.sendUntilAnswered(createMultiplexedReadSender(request, body, timer))) {
+      recordVersion(routed.getCopyId(), answer.response());
+      return Optional.ofNullable(answer.body())
+          .filter(_ -> answer.response().getRecord().getAttributes().getFence().equals(fence));
+    }
+  }
+
+  @Override
   public WriterFence readFence(
       String resourceId, long attachment, RequestBody smallRead, Deadline deadline)
       throws IOException {

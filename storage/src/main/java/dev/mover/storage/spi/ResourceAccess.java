@@ -1,5 +1,6 @@
 package dev.mover.storage.spi;
 
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.WriterFence;
 import dev.mover.runtime.time.Deadline;
@@ -59,6 +60,13 @@ public interface ResourceAccess {
    */
   InputStream read(String resourceId, long attachment, RequestBody body, Deadline deadline)
       throws IOException;
+
+  /**
+   * Like {@link #read}, for a short response. Returns empty if that is too long, or if a write with
+   * {@code fence} would have been refused at the instant of the read.
+   */
+  Optional<ByteString> readAsWriter(
+      String resourceId, WriterFence fence, ByteString body, Deadline deadline) throws IOException;
 
   /**
    * Returns the current fence, and is refused like {@link #read}. Only storage before version 0.3.0

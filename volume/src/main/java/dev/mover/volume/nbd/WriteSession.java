@@ -142,7 +142,10 @@ final class WriteSession {
       Duration overlapWait = Duration.ofNanos(System.nanoTime() - waitStartNanos);
       Deadline deadline = deadlines.get();
       try {
-        sendBatch(writes, deadline, overlapWait);
+        if (!HoleCheck.isWorthwhile(writes)
+            || !HoleCheck.coversOnlyHoles(access, export, awaitFence(deadline), writes, deadline)) {
+          sendBatch(writes, deadline, overlapWait);
+        }
         if (writes.stream().anyMatch(BlockWrite::needsSpace)) {
           isOutOfSpace = false;
         }

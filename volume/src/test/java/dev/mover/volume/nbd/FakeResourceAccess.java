@@ -1,5 +1,6 @@
 package dev.mover.volume.nbd;
 
+import java.util.Optional;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.WriterFence;
@@ -142,6 +143,13 @@ final class FakeResourceAccess implements ResourceAccess {
       checkFence(attachment == 0 || attachment == current.getAttachment());
       return current;
     }
+  }
+
+  @Override
+  public synchronized Optional<ByteString> readAsWriter(
+      String resourceId, WriterFence fence, ByteString body, Deadline deadline) throws IOException {
+    ByteString response = ByteString.readFrom(serveRead(fence.getAttachment(), body::writeTo));
+    return Optional.of(response).filter(_ -> fence.equals(current));
   }
 
   private static void awaitRelease(Queue<HeldCall> calls) {

@@ -116,15 +116,20 @@ final class ModifiedReplicaTest extends RecoveryTestBase {
     volume.assertContent();
   }
 
-  @Test
-  void oldVolumeThatItsMemberNeverFlushedDiverges() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldVolumeThatItsMemberNeverFlushedDiverges(boolean isWriteInImage) throws IOException {
     String nodeId = source.awaitFollower();
     cluster.getFailpoints(nodeId).setAction("storage.flush", Action.BLOCK);
-    TestResource volume = createResource(Kind.VOLUME, source, 4096);
+    TestResource volume = createResource(Kind.VOLUME, source, isWriteInImage ? MEBIBYTE : 4096);
     String movePath = moveResource(volume);
     String resourceId = gateway.getJson(movePath).get("resourceId").asText();
     Path replica = getDataDirectory(nodeId).resolve("copies").resolve(resourceId + "-1");
-    waitUntil("the write is applied", () -> volume.isReplicaComplete(replica));
+    waitUntil(
+        "the write is applied",
+        () ->
+            Files.exists(replica.resolve("dirty"))
+                && (!isWriteInImage || volume.isReplicaComplete(replica)));
     cluster.killNode(nodeId);
     source.clearFailpoint("storage.flush");
     assertThat(getStateFile(Kind.VOLUME, replica)).doesNotExist();

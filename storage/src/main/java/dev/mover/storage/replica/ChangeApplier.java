@@ -1,5 +1,6 @@
 package dev.mover.storage.replica;
 
+import dev.mover.protocol.ResourceKind;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyRecord;
@@ -77,7 +78,8 @@ final class ChangeApplier {
     boolean canApplyInline =
         store != null
             && !store.needsSyncToApply()
-            && byteCount < MAX_INLINE_BYTES
+            // A volume only takes references to the chunks, or copies short runs.
+            && (byteCount < MAX_INLINE_BYTES || getRecord().getSpec().getKind() == ResourceKind.VOLUME)
             && !applyLock.isLocked();
     return canApplyInline || pendingChanges.isHalfFull();
   }

@@ -23,7 +23,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
  */
 final class GroupWriter {
   /** Reading a shorter gap costs less than a second request to the device. */
-  private static final int MAX_READ_GAP_CHUNKS = 8;
+  private static final int MAX_READ_GAP_CHUNKS = 4;
 
   private final VolumeFiles files;
   private final DirtyMarker dirtyMarker;
@@ -119,9 +119,10 @@ final class GroupWriter {
   }
 
   /** Returns the longest runs of {@code groups}, each with what the files should hold. */
-  List<OverwriteGuard.Expectation> listRuns(List<PendingGroup> groups) throws IOException {
+  private List<OverwriteGuard.Expectation> listRuns(List<PendingGroup> groups) throws IOException {
     List<OverwriteGuard.Expectation> runs = new ArrayList<>();
     List<PendingChunk> run = new ArrayList<>();
+    List<ByteString> hashes = new ArrayList<>();
     long startChunk = 0;
     long version = groups.stream().mapToLong(PendingGroup::getVersion).max().orElse(0);
     for (PendingGroup group : groups) {
@@ -135,27 +136,29 @@ final class GroupWriter {
             && (chunk != startChunk + run.size()
                 || pending.isZero() != run.getFirst().isZero()
                 || pending.storedPrefix().isEmpty() != run.getFirst().storedPrefix().isEmpty())) {
-          runs.add(createExpectation(version, startChunk, run));
+          runs.add(createExpectation(version, startChunk, run, hashes));
           run.clear();
+          hashes.clear();
         }
         startChunk = run.isEmpty() ? chunk : startChunk;
         run.add(pending);
+        hashes.add(pending.isZero() ? ByteString.EMPTY : group.getHash(chunk));
       }
     }
     if (!run.isEmpty()) {
-      runs.add(createExpectation(version, startChunk, run));
+      runs.add(createExpectation(version, startChunk, run, hashes));
     }
     return runs;
   }
 
   private OverwriteGuard.Expectation createExpectation(
-      long version, long startChunk, List<PendingChunk> chunks) throws IOException {
+      long version, long startChunk, List<PendingChunk> chunks, List<ByteString> hashes) throws IOException {
     ChunkRun.Builder run =
         ChunkRun.newBuilder()
             .setStartChunk(startChunk)
             .setChunkCount(chunks.size())
             .setData(ByteString.copyFrom(chunks.stream().map(PendingChunk::data).toList()))
-            .setHashes(ByteString.copyFrom(chunks.stream().map(PendingChunk::hash).toList()));
+            .setHashes(ByteString.copyFrom(hashes));
     ByteBuffer prefixes = ByteBuffer.allocate(chunks.size() * ChunkHashes.PREFIX_BYTES);
     Map<Long, PendingChunk.Prefixes> superseded = new HashMap<>();
     for (int index = 0; index < chunks.size(); index++) {

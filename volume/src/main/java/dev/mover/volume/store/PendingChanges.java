@@ -175,11 +175,11 @@ final class PendingChanges {
     PendingChunk zeros =
         new PendingChunk(
             ByteString.EMPTY,
-            ByteString.EMPTY,
+            0,
             run.hasPreviousHashes() ? OptionalLong.of(0) : OptionalLong.empty(),
             null);
     for (long chunk = part.start(); chunk < part.end(); chunk++) {
-      group.putChunk(chunk, zeros);
+      group.putChunk(chunk, zeros, ByteString.EMPTY);
     }
     if (part.getCount() == GROUP_CHUNKS) {
       group.setSum(ZERO_SUM);
@@ -198,11 +198,12 @@ final class PendingChanges {
           chunk,
           new PendingChunk(
               needsCopy ? copyBytes(data) : data,
-              needsCopy ? copyBytes(hash) : hash,
+              ChunkHashes.readLong(hash, 0),
               run.hasPreviousHashes()
                   ? OptionalLong.of(ChunkHashes.getPrefix(run.getPreviousHashes(), index))
                   : OptionalLong.empty(),
-              null));
+              null),
+          hash);
     }
   }
 

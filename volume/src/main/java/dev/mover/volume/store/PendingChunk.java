@@ -8,13 +8,13 @@ import org.jspecify.annotations.Nullable;
  * The content of a chunk that changes have written and the files do not have yet.
  *
  * @param data empty for zeros
- * @param hash empty for zeros
+ * @param prefix the prefix of its hash
  * @param storedPrefix the hash prefix that the chunk had before the first of those changes, if the
  *     leader logged it
  * @param superseded what the earlier of those changes wrote
  */
 record PendingChunk(
-    ByteString data, ByteString hash, OptionalLong storedPrefix, @Nullable Prefixes superseded) {
+    ByteString data, long prefix, OptionalLong storedPrefix, @Nullable Prefixes superseded) {
   /** A list of hash prefixes. After a crash or a failed write, the files may hold any of them. */
   static final class Prefixes {
     private final long prefix;
@@ -48,8 +48,8 @@ record PendingChunk(
   PendingChunk overwriteWith(PendingChunk next) {
     return new PendingChunk(
         next.data,
-        next.hash,
+        next.prefix,
         storedPrefix,
-        new Prefixes(ChunkHashes.readLong(hash, 0), superseded));
+        new Prefixes(prefix, superseded));
   }
 }

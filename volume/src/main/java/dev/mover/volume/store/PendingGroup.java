@@ -1,5 +1,6 @@
 package dev.mover.volume.store;
 
+import com.google.protobuf.UnsafeByteOperations;
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 import static dev.mover.volume.VolumeGeometry.GROUP_CHUNKS;
 import static dev.mover.volume.store.ChunkHashes.HASH_BYTES;
@@ -12,15 +13,23 @@ import org.jspecify.annotations.Nullable;
 /** The chunks and the sum of one group that the files do not have yet. Not thread-safe. */
 final class PendingGroup {
   /** The object, its array and its entries in maps. */
-  private static final int GROUP_HEAP_BYTES = 768;
+  private static final int GROUP_HEAP_BYTES = 896;
 
   /** The objects of a chunk, apart from its data. */
-  private static final int CHUNK_HEAP_BYTES = 192;
+  private static final int CHUNK_HEAP_BYTES = 160;
 
   private static final int OVERWRITE_HEAP_BYTES = 24;
 
   private final int index;
   private final @Nullable PendingChunk[] chunks = new PendingChunk[GROUP_CHUNKS];
+
+  /** For each chunk, 1 more than the index of its hash in {@link #hashes}, or 0 if it has none. */
+  private final byte[] hashPositions = new byte[GROUP_CHUNKS];
+
+  /** In one array, because every write and read of the group needs all of them. */
+  private byte[] hashes = new byte[0];
+
+  private int hashCount;
   private @Nullable ByteString sum;
   private long version;
   private long heapBytes = GROUP_HEAP_BYTES;
@@ -71,7 +80,14 @@ final class PendingGroup {
     return chunks[(int) (chunk % GROUP_CHUNKS)];
   }
 
-  void putChunk(long chunk, PendingChunk content) {
+  /** Returns the hash of a pending chunk that is not zero. */
+  ByteString getHash(long chunk) {
+    return UnsafeByteOperations.unsafeWrap(hashes, findHashOffset((int) (chunk % GROUP_CHUNKS)), HASH_BYTES);
+  }
+
+  /** {@code hash} is empty for zeros. */
+  void putChunk(long chunk, PendingChunk content, ByteString hash) {
+    putHash((int) (chunk % GROUP_CHUNKS), hash);
     PendingChunk earlier = findChunk(chunk);
     if (earlier != null) {
       countChunk(earlier, -1);
@@ -86,10 +102,15 @@ final class PendingGroup {
   PendingGroup copyOver(@Nullable PendingGroup earlier) {
     PendingGroup copy = new PendingGroup(index);
     System.arraycopy(chunks, 0, copy.chunks, 0, GROUP_CHUNKS);
-    copy.sum = sum;
-    if (earlier != null) {
-      Arrays.setAll(copy.chunks, slot -> chunks[slot] != null ? chunks[slot] : earlier.chunks[slot]);
-      copy.sum = sum != null ? sum : earlier.sum;
+    System.arraycopy(hashPositions, 0, copy.hashPositions, 0, GROUP_CHUNKS);
+    copy.hashes = hashes.clone();
+    copy.hashCount = hashCount;
+    copy.sum = sum != null || earlier == null ? sum : earlier.sum;
+    for (int slot = 0; earlier != null && slot < GROUP_CHUNKS; slot++) {
+      if (chunks[slot] == null && earlier.chunks[slot] != null) {
+        copy.chunks[slot] = earlier.chunks[slot];
+        copy.putHash(slot, earlier.hashPositions[slot] == 0 ? ByteString.EMPTY : earlier.getHash(slot));
+      }
     }
     return copy;
   }
@@ -121,12 +142,29 @@ final class PendingGroup {
   /** Puts the pending hashes into the group's stored {@code page}. */
   void overlayHashes(byte[] page) {
     for (int slot = 0; slot < GROUP_CHUNKS; slot++) {
-      PendingChunk pending = chunks[slot];
-      if (pending != null) {
+      if (hashPositions[slot] != 0) {
+        System.arraycopy(hashes, findHashOffset(slot), page, slot * HASH_BYTES, HASH_BYTES);
+      } else if (chunks[slot] != null) {
         Arrays.fill(page, slot * HASH_BYTES, (slot + 1) * HASH_BYTES, (byte) 0);
-        pending.hash().copyTo(page, slot * HASH_BYTES);
       }
     }
+  }
+
+  private int findHashOffset(int slot) {
+    return (Byte.toUnsignedInt(hashPositions[slot]) - 1) * HASH_BYTES;
+  }
+
+  private void putHash(int slot, ByteString hash) {
+    if (hashPositions[slot] == 0) {
+      if (hash.isEmpty()) {
+        return;
+      }
+      if (hashCount * HASH_BYTES == hashes.length) {
+        hashes = Arrays.copyOf(hashes, Math.max(HASH_BYTES, 2 * hashes.length));
+      }
+      hashPositions[slot] = (byte) ++hashCount;
+    }
+    (hash.isEmpty() ? ChunkContent.getZeros(HASH_BYTES) : hash).copyTo(hashes, findHashOffset(slot));
   }
 
   private void countChunk(PendingChunk chunk, int count) {

@@ -19,7 +19,7 @@ A change holds the whole new content of its chunks, so a read now overlays the u
 It is repeated if the replica passes their last version meanwhile. Each such read parses all unapplied changes; not measured.
 The tests are `DiskSpaceLimitTest.volumeServesACommittedWriteThatNoMemberCanApply`, `FullDiskReadTest` and `ChangeOverlayTest`.
 
-**What remains.** The overlay needs intact files and every later change in memory. Reads still wait for space in three cases:
+**What remained.** The overlay needed intact files and every later change in memory. Reads still waited for space in three cases:
 
 | Case | Obstacle |
 |---|---|
@@ -28,5 +28,7 @@ The tests are `DiskSpaceLimitTest.volumeServesACommittedWriteThatNoMemberCanAppl
 | The unapplied changes exceed 64 MiB or their memory pool | The oldest are dropped |
 
 **Failed attempt.** With the overlay also used before redo, the read failed as corruption, because the stored sums were ahead of the flushed digest.
-That would mark an intact replica as damaged. Overlaying the hashes and sums too was not tried.
-`ChangeOverlayTest.replicaIsReadWithoutRedoAfterACrash` is expected to fail.
+That would mark an intact replica as damaged. 
+
+**Third fix.** [Write-back](../volume-write-back.md) applies every change in memory, with its hashes and sums, and keeps it there after `ENOSPC`. That replaced the overlay and its test, and closed the first two cases
+(`WriteBackTest.replicaIsRedoneAndReadOnAFullDiskAfterACrash`, `fullDiskFailsAFlushOnlyUntilSpaceReturns`). The third remains, at a quarter of the heap: `committedWriteIsReadWhileAFullDiskKeepsThePoolOverItsLimit` is expected to fail.

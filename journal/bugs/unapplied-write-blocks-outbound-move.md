@@ -15,8 +15,8 @@ In the original case the move is SWITCHED.
 
 **Cost.** Those writes use space that is otherwise kept for the log.
 
-**What remains.** With less space, or if some of the writes have left memory, the move still waits, and its detail does not give the reason.
-`FullDiskReadTest.pinnedVolumeHasAHandleForItsSnapshotWithoutFreeSpace` is expected to fail.
+**Second fix.** With less space the move still waited. Since [write-back](../volume-write-back.md), a change is applied in memory at any level of space, so the first fix and the first of its tests are gone.
+`FullDiskReadTest.pinnedVolumeHasAHandleForItsSnapshotWithoutFreeSpace` passes.
 
 **Attempt, not kept.** A prototype took the snapshot at the applied version and sent the unapplied changes as the remainder. It ran with one write of 64 KiB, and 900 KiB free on every member.
 The copy finished, but `Seal` was refused, because it needs the digest of the source's replica. With that digest taken from the last change instead, the move was SWITCHED and the write was read back (one run).

@@ -1,6 +1,5 @@
 package dev.mover.volume;
 
-import dev.mover.storage.spi.CorruptCopyException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -10,6 +9,7 @@ import dev.mover.protocol.Receipt;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceSpec;
 import dev.mover.storage.spi.CopyStore;
+import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.ProgressListener;
 import dev.mover.storage.spi.ReadFallback;

@@ -1,10 +1,10 @@
 package dev.mover.storage.replica;
 
-import dev.mover.protocol.ResourceKind;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.Payload;
+import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.replica.ReplicaFault;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.memory.MemoryBudget;
@@ -79,7 +79,8 @@ final class ChangeApplier {
         store != null
             && !store.needsSyncToApply()
             // A volume only takes references to the chunks, or copies short runs.
-            && (byteCount < MAX_INLINE_BYTES || getRecord().getSpec().getKind() == ResourceKind.VOLUME)
+            && (byteCount < MAX_INLINE_BYTES
+                || getRecord().getSpec().getKind() == ResourceKind.VOLUME)
             && !applyLock.isLocked();
     return canApplyInline || pendingChanges.isHalfFull();
   }

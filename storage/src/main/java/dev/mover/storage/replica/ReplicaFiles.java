@@ -1,6 +1,5 @@
 package dev.mover.storage.replica;
 
-import dev.mover.storage.spi.SpaceAccount;
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.io.MoreFiles;
@@ -24,6 +23,7 @@ import dev.mover.storage.spi.ResourceStore;
 import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SavedReplicas;
 import dev.mover.storage.spi.SnapshotSource;
+import dev.mover.storage.spi.SpaceAccount;
 import dev.mover.storage.spi.VersionedDigest;
 import dev.mover.storage.spi.WriteBuffer;
 import java.io.IOException;
@@ -33,7 +33,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongPredicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,12 +1,10 @@
 package dev.mover.storage.replica;
 
-import dev.mover.protocol.Change;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.ReadFallback;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -19,10 +19,7 @@ public final class ReplicaReader {
   private final ReplicaLock directoryLock;
 
   ReplicaReader(
-      Replica replica,
-      ReplicaFiles files,
-      ReplicaLock storeLock,
-      ReplicaLock directoryLock) {
+      Replica replica, ReplicaFiles files, ReplicaLock storeLock, ReplicaLock directoryLock) {
     this.replica = replica;
     this.files = files;
     this.storeLock = storeLock;

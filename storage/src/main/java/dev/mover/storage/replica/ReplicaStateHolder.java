@@ -1,6 +1,5 @@
 package dev.mover.storage.replica;
 
-import dev.mover.storage.spi.InsufficientSpaceException;
 import com.google.common.base.Throwables;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyRecord;
@@ -10,6 +9,7 @@ import dev.mover.protocol.replica.ReplicaState;
 import dev.mover.runtime.failure.Fatal;
 import dev.mover.runtime.file.FullDisk;
 import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.InsufficientSpaceException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -35,9 +35,7 @@ public final class WriteCharges {
    */
   synchronized boolean tryChargeWrite(long bodyBytes, long freeBytes) {
     long inFlightBytes =
-        totalChargedBytes
-            - totalReleasedBytes
-            + budget.getUsedBytes(MemoryPool.PENDING_CHANGES);
+        totalChargedBytes - totalReleasedBytes + budget.getUsedBytes(MemoryPool.PENDING_CHANGES);
     if (inFlightBytes - allowanceBytes >= freeBytes
         || totalChargedBytes - allowanceBytes >= followerLimitBytes) {
       return false;

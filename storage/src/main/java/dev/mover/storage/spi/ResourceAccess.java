@@ -1,6 +1,5 @@
 package dev.mover.storage.spi;
 
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.WriterFence;
 import dev.mover.runtime.time.Deadline;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * How a client protocol in a gateway reaches a resource, wherever it currently is. Each call holds

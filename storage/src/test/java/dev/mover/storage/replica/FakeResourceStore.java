@@ -1,7 +1,5 @@
 package dev.mover.storage.replica;
 
-import dev.mover.storage.spi.InsufficientSpaceException;
-import java.util.concurrent.atomic.AtomicLong;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.Digest;
@@ -12,7 +10,7 @@ import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.DivergedReplica;
-import dev.mover.storage.spi.SpaceAccount;
+import dev.mover.storage.spi.InsufficientSpaceException;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.ProgressListener;
@@ -20,6 +18,7 @@ import dev.mover.storage.spi.ReadFallback;
 import dev.mover.storage.spi.ResourceStore;
 import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SnapshotSource;
+import dev.mover.storage.spi.SpaceAccount;
 import dev.mover.storage.spi.UnsyncedReplica;
 import dev.mover.storage.spi.VersionedDigest;
 import dev.mover.storage.spi.WriteBuffer;
@@ -31,6 +30,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** A format for one replica whose only content is its version. */

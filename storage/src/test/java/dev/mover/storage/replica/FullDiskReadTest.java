@@ -21,7 +21,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Another program fills the disk between the commit of a write and its application. */
 final class FullDiskReadTest {
@@ -37,8 +36,7 @@ final class FullDiskReadTest {
   void commitWriteOnFullDisk(@TempDir Path directory) throws IOException {
     diskSpace =
         new DiskSpace(() -> new FileSystemUsage(usableBytes, CAPACITY_BYTES, 0, 0), 1 << 30);
-    ReplicaSet replicas =
-        TestReplicas.createReplicaSet(directory, diskSpace, format);
+    ReplicaSet replicas = TestReplicas.createReplicaSet(directory, diskSpace, format);
     CopyRecord record =
         CopyRecord.newBuilder()
             .setId(Copies.createId("0".repeat(32), 1))

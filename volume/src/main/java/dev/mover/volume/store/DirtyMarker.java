@@ -1,10 +1,8 @@
 package dev.mover.volume.store;
 
-import java.util.Objects;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.mover.volume.file.SparseFile;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -91,7 +90,10 @@ final class DirtyMarker {
           nextIntentOffset = 0;
         }
         version = intent.version;
-        records.putLong(version).putInt((int) intent.start).putInt((int) (intent.end - intent.start));
+        records
+            .putLong(version)
+            .putInt((int) intent.start)
+            .putInt((int) (intent.end - intent.start));
       }
     }
     writeIntents(records, version);

@@ -74,12 +74,14 @@ final class GroupWriter {
 
   private void recordIntents() throws IOException {
     intentLock.lock();
-    List<DirtyMarker.Intent> intents = files.getPendingChanges().takeIntents();
     try {
-      dirtyMarker.recordModifications(intents);
-    } catch (IOException e) {
-      files.getPendingChanges().restoreIntents(intents);
-      throw e;
+      List<DirtyMarker.Intent> intents = files.getPendingChanges().takeIntents();
+      try {
+        dirtyMarker.recordModifications(intents);
+      } catch (IOException e) {
+        files.getPendingChanges().restoreIntents(intents);
+        throw e;
+      }
     } finally {
       intentLock.unlock();
     }
@@ -152,7 +154,8 @@ final class GroupWriter {
   }
 
   private OverwriteGuard.Expectation createExpectation(
-      long version, long startChunk, List<PendingChunk> chunks, List<ByteString> hashes) throws IOException {
+      long version, long startChunk, List<PendingChunk> chunks, List<ByteString> hashes)
+      throws IOException {
     ChunkRun.Builder run =
         ChunkRun.newBuilder()
             .setStartChunk(startChunk)

@@ -1,6 +1,5 @@
 package dev.mover.volume.store;
 
-import java.util.Map;
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 
 import com.google.common.collect.Range;
@@ -12,6 +11,7 @@ import dev.mover.volume.BulkTasks;
 import dev.mover.volume.store.OverwrittenChunks.Entry;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +35,12 @@ final class OverwriteGuard {
    * @param isUncertain see {@link Entry#isExpectationUncertain}
    * @param superseded by chunk, what the changes wrote that {@code run} replaces in memory
    */
-  record Expectation(long version, ChunkRun run, ByteString prefixes, boolean isUncertain, Map<Long, PendingChunk.Prefixes> superseded) {
+  record Expectation(
+      long version,
+      ChunkRun run,
+      ByteString prefixes,
+      boolean isUncertain,
+      Map<Long, PendingChunk.Prefixes> superseded) {
     boolean expectsData() {
       return !prefixes.equals(ChunkContent.getZeros(prefixes.size()));
     }
@@ -43,7 +48,8 @@ final class OverwriteGuard {
     /** Returns whether the run, or a change that it replaces, writes data with {@code prefix}. */
     boolean writesPrefix(long chunk, long prefix) {
       PendingChunk.Prefixes earlier = superseded.get(chunk);
-      return prefix == getNewPrefix(run, chunk) || (earlier != null && earlier.containsPrefix(prefix));
+      return prefix == getNewPrefix(run, chunk)
+          || (earlier != null && earlier.containsPrefix(prefix));
     }
   }
 
@@ -58,11 +64,16 @@ final class OverwriteGuard {
   }
 
   /** Must be called before the hashes of {@code run} are written. */
-  Expectation createExpectation(long version, ChunkRun run, Map<Long, PendingChunk.Prefixes> superseded) throws IOException {
+  Expectation createExpectation(
+      long version, ChunkRun run, Map<Long, PendingChunk.Prefixes> superseded) throws IOException {
     return run.hasPreviousHashes()
         ? new Expectation(version, run, run.getPreviousHashes(), false, superseded)
         : new Expectation(
-            version, run, files.readHashPrefixes(ChunkRange.ofRun(run)), dirtyMarker.isInherited(), superseded);
+            version,
+            run,
+            files.readHashPrefixes(ChunkRange.ofRun(run)),
+            dirtyMarker.isInherited(),
+            superseded);
   }
 
   /** Must be called after earlier runs have written the same chunks, and before this one does. */
@@ -191,7 +202,8 @@ final class OverwriteGuard {
   /** Returns whether the entry shows the data of the run, or its hash ahead of its data. */
   private static boolean matchesHash(Entry entry, Expectation expectation) {
     return expectation.writesPrefix(entry.chunk(), entry.actualPrefix())
-        || (entry.isExpectationUncertain() && expectation.writesPrefix(entry.chunk(), entry.expectedPrefix()));
+        || (entry.isExpectationUncertain()
+            && expectation.writesPrefix(entry.chunk(), entry.expectedPrefix()));
   }
 
   static long getNewPrefix(ChunkRun run, long chunk) {

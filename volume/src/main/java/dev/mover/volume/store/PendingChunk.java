@@ -46,10 +46,6 @@ record PendingChunk(
 
   /** Returns the chunk after {@code next} has overwritten it. */
   PendingChunk overwriteWith(PendingChunk next) {
-    return new PendingChunk(
-        next.data,
-        next.prefix,
-        storedPrefix,
-        new Prefixes(prefix, superseded));
+    return new PendingChunk(next.data, next.prefix, storedPrefix, new Prefixes(prefix, superseded));
   }
 }

@@ -1,12 +1,12 @@
 package dev.mover.volume.store;
 
-import com.google.protobuf.UnsafeByteOperations;
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 import static dev.mover.volume.VolumeGeometry.GROUP_CHUNKS;
 import static dev.mover.volume.store.ChunkHashes.HASH_BYTES;
 import static dev.mover.volume.store.ChunkHashes.PAGE_BYTES;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +82,8 @@ final class PendingGroup {
 
   /** Returns the hash of a pending chunk that is not zero. */
   ByteString getHash(long chunk) {
-    return UnsafeByteOperations.unsafeWrap(hashes, findHashOffset((int) (chunk % GROUP_CHUNKS)), HASH_BYTES);
+    return UnsafeByteOperations.unsafeWrap(
+        hashes, findHashOffset((int) (chunk % GROUP_CHUNKS)), HASH_BYTES);
   }
 
   /** {@code hash} is empty for zeros. */
@@ -109,7 +110,8 @@ final class PendingGroup {
     for (int slot = 0; earlier != null && slot < GROUP_CHUNKS; slot++) {
       if (chunks[slot] == null && earlier.chunks[slot] != null) {
         copy.chunks[slot] = earlier.chunks[slot];
-        copy.putHash(slot, earlier.hashPositions[slot] == 0 ? ByteString.EMPTY : earlier.getHash(slot));
+        copy.putHash(
+            slot, earlier.hashPositions[slot] == 0 ? ByteString.EMPTY : earlier.getHash(slot));
       }
     }
     return copy;
@@ -164,7 +166,8 @@ final class PendingGroup {
       }
       hashPositions[slot] = (byte) ++hashCount;
     }
-    (hash.isEmpty() ? ChunkContent.getZeros(HASH_BYTES) : hash).copyTo(hashes, findHashOffset(slot));
+    (hash.isEmpty() ? ChunkContent.getZeros(HASH_BYTES) : hash)
+        .copyTo(hashes, findHashOffset(slot));
   }
 
   private void countChunk(PendingChunk chunk, int count) {

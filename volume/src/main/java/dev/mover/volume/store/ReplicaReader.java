@@ -11,7 +11,6 @@ import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.ReadOrigin;
-import dev.mover.storage.spi.RetryableException;
 import dev.mover.volume.BlockRead;
 import dev.mover.volume.ByteStrings;
 import dev.mover.volume.Extent;
@@ -77,9 +76,7 @@ final class ReplicaReader {
       results.add(
           switch (read.type()) {
             case DATA -> readData(read.offset(), endOffset);
-            case EXTENTS ->
-                encodeExtents(
-                    findExtents(read.offset(), endOffset));
+            case EXTENTS -> encodeExtents(findExtents(read.offset(), endOffset));
           });
     }
     for (ByteString result : results) {

@@ -1,8 +1,5 @@
 package dev.mover.volume.store;
 
-import java.util.Map;
-import dev.mover.runtime.file.FullDisk;
-import dev.mover.storage.spi.SpaceAccount;
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 
 import com.google.common.base.Preconditions;
@@ -14,6 +11,7 @@ import com.google.protobuf.CodedInputStream;
 import dev.mover.protocol.Change;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.file.FileTree;
+import dev.mover.runtime.file.FullDisk;
 import dev.mover.runtime.file.PageCache;
 import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CopyStore;
@@ -24,6 +22,7 @@ import dev.mover.storage.spi.ProgressListener;
 import dev.mover.storage.spi.ReadFallback;
 import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SnapshotSource;
+import dev.mover.storage.spi.SpaceAccount;
 import dev.mover.storage.spi.VersionedDigest;
 import dev.mover.storage.spi.WriteBuffer;
 import dev.mover.storage.spi.WriteDecision;
@@ -36,6 +35,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -48,10 +48,11 @@ import org.slf4j.LoggerFactory;
 /**
  * One open replica of a volume.
  *
- * <p>An applied change stays in memory until {@link WriteBack} writes it. It carries the new bytes of every chunk, hash and sum that it modifies, and the new
- * digest. After a crash, any bytes that a change after the flushed version modified may be old, new
- * or torn; redo overwrites exactly those. It derives nothing from the files, so damage to any other
- * bytes stays detectable, and {@link OverwriteGuard} saves a modification of the same bytes.
+ * <p>An applied change stays in memory until {@link WriteBack} writes it. It carries the new bytes
+ * of every chunk, hash and sum that it modifies, and the new digest. After a crash, any bytes that
+ * a change after the flushed version modified may be old, new or torn; redo overwrites exactly
+ * those. It derives nothing from the files, so damage to any other bytes stays detectable, and
+ * {@link OverwriteGuard} saves a modification of the same bytes.
  */
 final class VolumeCopyStore implements CopyStore {
   private static final Logger logger = LoggerFactory.getLogger(VolumeCopyStore.class);
@@ -82,7 +83,11 @@ final class VolumeCopyStore implements CopyStore {
       files.close();
       throw e;
     }
-    writeBack = new WriteBack(files.getPendingChanges(), new GroupWriter(files, dirtyMarker, guard), WriteBackPool.PROCESS);
+    writeBack =
+        new WriteBack(
+            files.getPendingChanges(),
+            new GroupWriter(files, dirtyMarker, guard),
+            WriteBackPool.PROCESS);
   }
 
   @Override
@@ -198,7 +203,8 @@ final class VolumeCopyStore implements CopyStore {
 
   @Override
   public void patchDamage(List<SnapshotSource> peers, SavedDataTarget target) throws IOException {
-    new VolumePatcher(replica, writeBack, peers, new SavedImages(files.getDirectory(), target)).patchGroups();
+    new VolumePatcher(replica, writeBack, peers, new SavedImages(files.getDirectory(), target))
+        .patchGroups();
   }
 
   @Override

@@ -1,7 +1,5 @@
 package dev.mover.volume.store;
 
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 import static dev.mover.volume.VolumeGeometry.GROUP_BYTES;
 import static dev.mover.volume.VolumeGeometry.GROUP_CHUNKS;
@@ -9,6 +7,8 @@ import static dev.mover.volume.store.ChunkHashes.HASH_BYTES;
 import static dev.mover.volume.store.ChunkHashes.PAGE_BYTES;
 import static dev.mover.volume.store.ChunkHashes.PREFIX_BYTES;
 
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.mover.protocol.Digest;
@@ -135,7 +135,9 @@ final class VolumeFiles implements Closeable {
     boolean isPending = changes != null && changes.coversRange(range);
     ByteString stored =
         ChunkContent.readSparseData(
-            range, isPending ? List.of() : findStoredRuns(range), run -> dataFile.readRange(run, caching));
+            range,
+            isPending ? List.of() : findStoredRuns(range),
+            run -> dataFile.readRange(run, caching));
     return changes == null ? stored : changes.overlayData(range, stored);
   }
 
@@ -197,7 +199,8 @@ final class VolumeFiles implements Closeable {
     List<GroupSum> pendingSums =
         pending.listSums(new ChunkRange(pageIndex * pageChunks, (pageIndex + 1) * pageChunks));
     byte[] page = readBytes(sums, (long) pageIndex * PAGE_BYTES, PAGE_BYTES);
-    pendingSums.forEach(sum -> sum.getSum().copyTo(page, sum.getGroup() % SUMS_PER_PAGE * HASH_BYTES));
+    pendingSums.forEach(
+        sum -> sum.getSum().copyTo(page, sum.getGroup() % SUMS_PER_PAGE * HASH_BYTES));
     return page;
   }
 

@@ -37,7 +37,11 @@ final class VolumePatcher {
   private final List<SnapshotSource> peers;
   private final SavedImages savedImages;
 
-  VolumePatcher(VolumeReplica replica, WriteBack writeBack, List<SnapshotSource> peers, SavedImages savedImages) {
+  VolumePatcher(
+      VolumeReplica replica,
+      WriteBack writeBack,
+      List<SnapshotSource> peers,
+      SavedImages savedImages) {
     this.writeBack = writeBack;
     this.savedImages = savedImages;
     this.replica = replica;

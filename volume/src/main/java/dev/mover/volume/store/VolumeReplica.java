@@ -61,8 +61,7 @@ final class VolumeReplica {
   }
 
   /** {@code change} is null if its body is empty. */
-  void applyChange(long version, @Nullable VolumeChange change)
-      throws IOException {
+  void applyChange(long version, @Nullable VolumeChange change) throws IOException {
     lock.writeLock().lock();
     try {
       state =
@@ -110,8 +109,7 @@ final class VolumeReplica {
       unread.set(0, parts.size());
       for (int passCount = 1; ; passCount++) {
         for (int index : unread.stream().toArray()) {
-          data[index] =
-              source.readData(parts.get(index), caching.apply(parts.get(index)));
+          data[index] = source.readData(parts.get(index), caching.apply(parts.get(index)));
         }
         if (watch.countModifiedGroups() <= MAX_LOCKED_GROUP_COUNT
             || passCount >= MAX_UNLOCKED_PASS_COUNT) {
@@ -141,8 +139,7 @@ final class VolumeReplica {
     return contents;
   }
 
-  private VolumeState addChange(long version, VolumeChange change)
-      throws IOException {
+  private VolumeState addChange(long version, VolumeChange change) throws IOException {
     files.addChange(version, change);
     // A read whose watch opens too late for this loop finds the change pending.
     for (ChunkRun run : change.getRunsList()) {

@@ -18,7 +18,8 @@ final class HoleCheckTest extends AbstractNbdTest {
     client.write(LENGTH_BYTES, createBytes(1, 1));
 
     client.writeZeroes(0, LENGTH_BYTES);
-    client.trim(2L * LENGTH_BYTES + 512, 3L << 30);
+    client.writeZeroes(2L * LENGTH_BYTES + 512, LENGTH_BYTES);
+    client.trim(2L * LENGTH_BYTES, 3L << 30);
 
     assertThat(volume.getStore().getVersionedDigest().version()).isOne();
   }

@@ -1,10 +1,10 @@
 package dev.mover.volume.store;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static dev.mover.volume.TestVolume.createWrite;
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 import static dev.mover.volume.VolumeGeometry.GROUP_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mover.protocol.Change;
@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica answers alike whether a change is in memory, being written, or in the files. */
 final class WriteBackTest {
@@ -179,6 +180,19 @@ final class WriteBackTest {
     assertThatThrownBy(() -> volume.write(createWrite(0, CHUNK_BYTES, 2)))
         .isInstanceOf(InsufficientSpaceException.class);
     assertThat(volume.read(0, 1)).containsExactly(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      withExceptions = InsufficientSpaceException.class,
+      value = "trim-blocks-reads-of-full-volume")
+  void committedWriteIsReadWhileAFullDiskKeepsThePoolOverItsLimit() throws IOException {
+    account.isFull = true;
+    addOtherUsage(2 * MemoryBudget.PROCESS.getLimitBytes(POOL));
+
+    volume.write(createWrite(0, CHUNK_BYTES, 2));
+
+    assertThat(volume.read(0, 1)).containsExactly(2);
   }
 
   @Test

@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -189,6 +190,21 @@ class LfsStoreTest extends RepositoryFixture {
 
     repository.store.verifyInFull();
     assertThat(download(content, 0, Long.MAX_VALUE)).isEqualTo(content);
+  }
+
+  @Test
+  void pruneKeepsEveryObject() throws IOException {
+    List<byte[]> contents = new ArrayList<>(List.of(uploadRandomObject(PAYLOAD_BYTES)));
+    for (int count = 0; count < 70; count++) {
+      contents.add(uploadRandomObject(10));
+    }
+
+    repository.finishRepack(repository.preparePrune(Duration.ZERO));
+    repository.restartStore();
+
+    for (byte[] content : contents) {
+      assertThat(download(content, 0, Long.MAX_VALUE)).isEqualTo(content);
+    }
   }
 
   /** The object is one of the newest entries, or in the first of two segments. */

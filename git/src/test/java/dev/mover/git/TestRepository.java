@@ -10,6 +10,8 @@ import com.sun.net.httpserver.HttpServer;
 import dev.mover.git.proto.Author;
 import dev.mover.git.proto.MetadataQuery;
 import dev.mover.git.proto.MetadataResponse;
+import dev.mover.git.proto.RepackOutcome;
+import dev.mover.git.proto.RepackRequest;
 import dev.mover.git.store.GitResourceStore;
 import dev.mover.git.wire.GitRequests;
 import dev.mover.git.wire.PushReport;
@@ -38,9 +40,13 @@ import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.GZIPInputStream;
@@ -61,6 +67,7 @@ final class TestRepository implements PayloadFiles, AutoCloseable {
   volatile CopyStore store;
   volatile Author author = USER;
   volatile ReadFallback fallback = ReadFallback.NONE;
+  volatile Callable<?> replicationListener = () -> 0;
   private final HttpServer server;
 
   TestRepository(Path parentDirectory) throws IOException {
@@ -107,6 +114,39 @@ final class TestRepository implements PayloadFiles, AutoCloseable {
 
   void setHead(String branch) throws IOException {
     commitWrite(prepareWrite(GitRequests.encodeSetHead(author, branch, true)));
+  }
+
+  PreparedWrite prepareRepack() throws IOException {
+    return prepareWrite(GitRequests.encodeRepack(RepackRequest.getDefaultInstance()));
+  }
+
+  PreparedWrite preparePrune(Duration minAge) throws IOException {
+    RepackRequest.Builder request = RepackRequest.newBuilder();
+    request
+        .getPruneBuilder()
+        .setMinAgeMillis(minAge.toMillis())
+        .setTimeMillis(System.currentTimeMillis());
+    return prepareWrite(GitRequests.encodeRepack(request.build()));
+  }
+
+  /** Commits a repack or a prune, and deletes the packs that it replaces. */
+  void finishRepack(PreparedWrite repack) throws IOException {
+    assertThat(RepackOutcome.parseFrom(commitWrite(repack)).getRejection()).isEmpty();
+    store.runMaintenance(/* pinned= */ false);
+    assertThat(store.hasReplacedFiles()).isFalse();
+  }
+
+  /** Flushes, and returns the ids of the objects that stock git finds in the files. */
+  Set<String> listStoredIds() throws IOException {
+    store.flush();
+    return listStoredIds(directory);
+  }
+
+  static Set<String> listStoredIds(Path replica) throws IOException {
+    return new GitClient(replica)
+        .runScript("git cat-file --batch-all-objects --batch-check='%(objectname)'")
+        .lines()
+        .collect(Collectors.toSet());
   }
 
   byte[] readResponse(RequestBody body) throws IOException {
@@ -163,6 +203,15 @@ final class TestRepository implements PayloadFiles, AutoCloseable {
             .build();
     Files.move(temporaryFile, getPath(payload));
     return payload;
+  }
+
+  @Override
+  public void replicateEarly(List<Payload> payloads) throws IOException {
+    try {
+      replicationListener.call();
+    } catch (Exception e) {
+      throw new IOException(e);
+    }
   }
 
   @Override

@@ -19,6 +19,7 @@ import picocli.CommandLine.Parameters;
       RepositoryImportCommand.class,
       RepositoryChangesCommand.class,
       RepositoryPolicyCommand.class,
+      RepositoryGcCommand.class,
       RepositoryExportCommands.ExportCommand.class,
       RepositoryExportCommands.UnbundleCommand.class
     },

@@ -27,10 +27,20 @@ final class StatusPoller {
   static JsonNode pollUntil(
       ApiClient client, String path, Predicate<JsonNode> condition, Consumer<JsonNode> observer)
       throws IOException {
+    return pollUntil(client, path, QUERY, condition, observer);
+  }
+
+  static JsonNode pollUntil(
+      ApiClient client,
+      String path,
+      Map<String, ?> query,
+      Predicate<JsonNode> condition,
+      Consumer<JsonNode> observer)
+      throws IOException {
     long lastResponseNanos = System.nanoTime();
     while (true) {
       try {
-        JsonNode status = client.get(path, QUERY);
+        JsonNode status = client.get(path, query);
         if (condition.test(status)) {
           return status;
         }

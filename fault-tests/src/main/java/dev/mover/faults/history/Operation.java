@@ -23,6 +23,7 @@ import java.util.Set;
   @JsonSubTypes.Type(Operation.Attach.class),
   @JsonSubTypes.Type(Operation.SetDeleted.class),
   @JsonSubTypes.Type(Operation.StartMove.class),
+  @JsonSubTypes.Type(Operation.Repack.class),
   @JsonSubTypes.Type(Operation.ApiRequest.class),
   @JsonSubTypes.Type(Operation.FinalizeImport.class),
   @JsonSubTypes.Type(Operation.FeedRead.class),
@@ -136,6 +137,9 @@ public sealed interface Operation {
   /** {@code deletable} is true if another client deletes the name, so that it may not exist. */
   record StartMove(String name, String destination, boolean hold, boolean deletable)
       implements Operation {}
+
+  /** {@code pruneMillis} is -1 if nothing is pruned. */
+  record Repack(long pruneMillis) implements Operation {}
 
   record ApiRequest(String path, String body) implements Operation {}
 

@@ -8,6 +8,7 @@ public record Violation(Promise promise, String evidence) {
     MONOTONIC_READS,
     SINGLE_WRITER,
     GUARDED_DELETION,
+    ERASED_OBJECTS,
     BOUNDED_PAUSE,
     SAFE_CLEANUP,
     NO_PHANTOM_WRITES,

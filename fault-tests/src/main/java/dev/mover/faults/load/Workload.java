@@ -36,6 +36,7 @@ public final class Workload implements Closeable {
   private static final int VOLUME_COUNT = 4;
   private static final int POLICY_REPOSITORY_COUNT = 2;
   private static final int LFS_REPOSITORY_COUNT = 2;
+  private static final int PRUNED_REPOSITORY_COUNT = 2;
   private static final int LIFECYCLE_NAME_COUNT = 6;
   private static final int MOVE_CLIENT_COUNT = 4;
   private static final int COLD_RESOURCES_PER_VOLUME = 10;
@@ -194,6 +195,25 @@ public final class Workload implements Closeable {
       otherClients.add(client);
       startLoop(POLICY_THINK_TIME, client::writePolicy);
       startLoop(PROBE_THINK_TIME, client::probePolicy);
+      startLoop(OPERATOR_THINK_TIME, createOperator(List.of(resource.name()))::runMove);
+    }
+  }
+
+  /** Repacks the repositories so far, and adds some whose garbage is pruned at once. */
+  public void startPruneClients(String prefix) throws IOException {
+    List<Resource> repositories =
+        listPermanentResources().stream()
+            .filter(resource -> resource.kind() == Resource.Kind.REPOSITORY)
+            .toList();
+    ClientContext repacker = context.forkContext();
+    startLoop(
+        OPERATOR_THINK_TIME,
+        () -> PruneClient.repackRepository(repacker, repacker.selectItem(repositories)));
+    for (int index = 0; index < PRUNED_REPOSITORY_COUNT; index++) {
+      Resource resource = createResource(Resource.Kind.REPOSITORY, prefix + "/pruned-" + index);
+      PruneClient client = new PruneClient(context.forkContext(), resource, violations);
+      writers.add(client);
+      startLoop(OPERATOR_THINK_TIME, client::writeData);
       startLoop(OPERATOR_THINK_TIME, createOperator(List.of(resource.name()))::runMove);
     }
   }

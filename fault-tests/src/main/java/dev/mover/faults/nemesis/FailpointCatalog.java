@@ -33,6 +33,8 @@ final class FailpointCatalog {
           "storage.relayPiece",
           "git.initialize.synced",
           "git.refs.packed",
+          "git.repack.flushed",
+          "git.repack.deleted",
           "git.commit.packsSynced",
           "git.commit.recorded",
           "git.commit.refsWritten",

@@ -90,6 +90,7 @@ final class FaultRun {
       workload.startImportClients(getNamePrefix(), outputDirectory);
       workload.startPolicyClients(getNamePrefix(), outputDirectory);
       workload.startLfsClients(getNamePrefix());
+      workload.startPruneClients(getNamePrefix());
       ReplicaCorruptor corruptor =
           new ReplicaCorruptor(
               cluster, history, workload.listPermanentResources(), workload.getCorruptedReplicas());
@@ -133,6 +134,7 @@ final class FaultRun {
       workload.startImportClients(getNamePrefix(), outputDirectory);
       workload.startPolicyClients(getNamePrefix(), outputDirectory);
       workload.startLfsClients(getNamePrefix());
+      workload.startPruneClients(getNamePrefix());
       loadStartMicros = history.getTimeMicros();
       Files.writeString(loadMarker, "");
       Uninterruptibles.sleepUninterruptibly(duration);

@@ -12,8 +12,8 @@ import java.util.stream.Stream;
  * One run, determined by its seed: operations under faults, then convergence without faults, then
  * the deletion of every resource. The state machines, write admission and planners are production
  * code; replication, files and threads are simulated. Each seed runs at the lowest and at the
- * highest feature level. A {@link ReplicaSimulation} and a {@link RecoverySimulation} follow with
- * the same seed.
+ * highest feature level. A {@link ReplicaSimulation}, a {@link RecoverySimulation} and a {@link
+ * PruneSimulation} follow with the same seed.
  */
 final class Simulation {
   private static final int FAULT_PHASE_MILLIS = 20_000;
@@ -44,6 +44,7 @@ final class Simulation {
       new Simulation(new EventLoop(seed, trace), FeatureLevel.CURRENT).runPhases();
       new ReplicaSimulation(new EventLoop(seed, trace)).runPhases();
       new RecoverySimulation(new EventLoop(seed, trace)).runPhases();
+      new PruneSimulation(new EventLoop(seed, trace)).runPhases();
       return new Result(seed, Optional.empty(), trace, baselineEventCount);
     } catch (RuntimeException e) {
       return new Result(seed, Optional.of(e), trace, baselineEventCount);

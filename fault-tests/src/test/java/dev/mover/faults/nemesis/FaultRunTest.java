@@ -36,6 +36,7 @@ final class FaultRunTest {
         .containsKeys(
             "RefWrite OK",
             "RefRead OK",
+            "Repack OK",
             "BlockWrite OK",
             "BlockRead OK",
             "LfsWrite OK",

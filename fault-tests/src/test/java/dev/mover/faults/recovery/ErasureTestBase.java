@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Searches the files of every node for a secret, in a cluster that has the default retentions. */
@@ -49,11 +50,11 @@ abstract class ErasureTestBase extends RecoveryTestBase {
     return client.pushCommit(6 * MEBIBYTE);
   }
 
-  void awaitErasure(String secret) throws IOException {
+  void awaitErasure(String secret, Predicate<Path> isExempt) throws IOException {
     waitUntil(
         "no file holds the secret",
         () -> {
-          List<Path> files = findFiles(secret);
+          List<Path> files = findFiles(secret).stream().filter(isExempt.negate()).toList();
           if (!files.isEmpty()) {
             Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
             throw new IOException("it is in " + files);

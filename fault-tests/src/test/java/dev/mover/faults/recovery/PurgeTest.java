@@ -43,7 +43,7 @@ final class PurgeTest extends ErasureTestBase {
     cluster.killNode(source.awaitFollower());
     source.startMembers();
 
-    awaitErasure(secret);
+    awaitErasure(secret, _ -> false);
     assertRefused("repo restore purge/repository", "purge/repository");
     runMover("repo create purge/repository");
     runMover("repo restore purge/other");

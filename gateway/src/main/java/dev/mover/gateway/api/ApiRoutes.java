@@ -24,6 +24,7 @@ import dev.mover.gateway.api.resource.ListingRoutes;
 import dev.mover.gateway.api.resource.MetadataRoutes;
 import dev.mover.gateway.api.resource.NbdEndpoint;
 import dev.mover.gateway.api.resource.PurgeRoutes;
+import dev.mover.gateway.api.resource.RepackRoutes;
 import dev.mover.gateway.api.resource.ResourceCreator;
 import dev.mover.gateway.api.resource.ResourceRenamer;
 import dev.mover.gateway.api.resource.ResourceWriteRoutes;
@@ -68,6 +69,7 @@ public record ApiRoutes(
             new ResourceRenamer(directory, topology, router).getRoutes(),
             new MetadataRoutes(topology, recorder, authorizer, authors, router).getRoutes(),
             new PurgeRoutes(directory, topology, recorder, coordinators).getRoutes(),
+            new RepackRoutes(directory, topology, recorder, authorizer, router).getRoutes(),
             new FeedRoutes(directory, topology).getRoutes(),
             new MoveRoutes(directory, topology, coordinators).getRoutes(),
             new DrainRoutes(starter, drains).getRoutes(),

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Computes one round of a fetch: acknowledgments, the shallow boundary and the pack's objects.
  *
- * <p>A client may request any stored object. Objects are never dropped and their history is always
- * complete, so a fetch that races a force push succeeds.
+ * <p>A client may request any stored object. Its history is always complete and only a prune drops
+ * it, so a fetch that races a force push succeeds.
  */
 final class FetchResponder {
   private final FetchRequest request;

@@ -31,6 +31,8 @@ public final class TreeWalker {
   private final Visitor visitor;
   private final ObjectCache<Long> lastTreeByPath;
   private final Deque<PendingTree> pending = new ArrayDeque<>();
+  private @Nullable TreeDifference currentEntries;
+  private int currentPathHash;
 
   public TreeWalker(ObjectReader reader, Visitor visitor) {
     this.reader = reader;
@@ -40,6 +42,7 @@ public final class TreeWalker {
 
   /** Visits {@code root} at {@code rootDepth}, and its entries if the visitor asks for them. */
   public void walkTree(AnyObjectId root, int rootDepth) throws IOException {
+    currentEntries = null;
     ObjectLocation location = visitor.visitEntry(root, OBJ_TREE, rootDepth);
     if (location != null) {
       pending.push(new PendingTree(location, rootDepth, 0));
@@ -47,6 +50,16 @@ public final class TreeWalker {
     while (!pending.isEmpty()) {
       visitEntries(pending.pop());
     }
+  }
+
+  /**
+   * Returns a key for the entry that is being visited. It sorts similar names together, and equal
+   * names by their directory.
+   */
+  public int computeSortKey() {
+    return currentEntries == null
+        ? 0
+        : currentEntries.computeNameHash() ^ ((currentPathHash * 0x9E3779B9) >>> 20);
   }
 
   private void visitEntries(PendingTree parent) throws IOException {
@@ -57,6 +70,8 @@ public final class TreeWalker {
         new TreeDifference(
             tree.content(), previous == null ? TreeDifference.EMPTY_TREE : previous.content());
     int depth = parent.depth() + 1;
+    currentEntries = entries;
+    currentPathHash = parent.pathHash();
     while (entries.findNextEntry()) {
       ObjectLocation child = visitor.visitEntry(entries.getId(), entries.getType(), depth);
       if (child != null) {

@@ -2,11 +2,13 @@ package dev.mover.git.store;
 
 import com.google.common.base.Preconditions;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.mover.git.pack.MemoryPacks;
 import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.Pack;
 import dev.mover.git.proto.PackRecord;
+import dev.mover.git.proto.Repack;
 import dev.mover.git.refs.RefDigests;
 import dev.mover.git.refs.RefState;
 import dev.mover.git.refs.RefTable;
@@ -61,6 +63,9 @@ final class AppliedState {
   /** See {@link #findPackBaseVersion}. It is raised before {@link #state}. */
   private volatile long packBaseVersion;
 
+  /** See {@link #getContentVersion}. It is raised before {@link #state}. */
+  private volatile long contentVersion;
+
   private volatile boolean isClosed;
   private List<RefUpdate> unflushedUpdates = new ArrayList<>();
 
@@ -73,6 +78,7 @@ final class AppliedState {
     this.state = state;
     this.packDirectory = packDirectory;
     packBaseVersion = state.versionedDigest().version();
+    contentVersion = packBaseVersion;
   }
 
   /**
@@ -84,6 +90,11 @@ final class AppliedState {
     return state.versionedDigest().version() < version
         ? version
         : Math.min(packBaseVersion, version);
+  }
+
+  /** Returns the latest version whose change had a body, or a later one up to the current. */
+  long getContentVersion() {
+    return contentVersion;
   }
 
   RepositoryState getState() {
@@ -161,6 +172,14 @@ final class AppliedState {
     Preconditions.checkArgument(
         version == currentVersion + 1, "change %s follows version %s", version, currentVersion);
 
+    if (!change.getBody().isEmpty()) {
+      contentVersion = version;
+    }
+    Repack repack = decoded.findRepack();
+    if (repack != null) {
+      replacePacks(version, repack, decoded);
+      return;
+    }
     List<RefUpdate> updates = decoded.readRefUpdates();
     RefState previous = state.refState();
     RefTable refs = previous.refs().withUpdates(updates);
@@ -196,11 +215,31 @@ final class AppliedState {
     }
   }
 
+  /** No flush may be running. Open views keep reading the replaced packs, even once deleted. */
+  private void replacePacks(long version, Repack repack, DecodedChange decoded) throws IOException {
+    List<StoredPack> replaced;
+    synchronized (linkLock) {
+      List<StoredPack> packs = decoded.linkNewPacks(packDirectory);
+      packBaseVersion = version;
+      synchronized (this) {
+        replaced = state.packs();
+        activeMemoryPacks = null;
+        state = state.withRepack(version, repack, packs);
+      }
+    }
+    PackDirectory.openRetainedFiles(replaced);
+  }
+
+  synchronized void recordDeletedPacks(int replacedCount) {
+    state = state.withoutReplacedPacks(replacedCount);
+  }
+
   /** Takes the state of {@code other}, whose directory was renamed to this object's. */
   synchronized void copyUnflushedChanges(AppliedState other) {
     FlushBatch batch = other.beginFlush();
     RepositoryState latest = batch.state();
     packBaseVersion = latest.versionedDigest().version();
+    contentVersion = packBaseVersion;
     // Packs are compared by identity, so the flushed ones keep the objects that the flusher has.
     Map<PackRecord, StoredPack> flushedPacks = Maps.uniqueIndex(state.packs(), StoredPack::record);
     List<StoredPack> packs =
@@ -215,7 +254,8 @@ final class AppliedState {
             packs,
             latest.memoryPacks(),
             latest.unprovenVersion(),
-            latest.walkResults());
+            latest.walkResults(),
+            latest.repacks());
     unflushedUpdates.addAll(batch.updates());
   }
 
@@ -246,7 +286,10 @@ final class AppliedState {
   /** Holds the lock so that no change links a pack meanwhile. No flush or merge may be running. */
   void deleteUnlistedPacks() throws IOException {
     synchronized (linkLock) {
-      packDirectory.deletePacksExcept(state.packs());
+      List<StoredPack> listed = new ArrayList<>(state.packs());
+      listed.addAll(
+          Lists.transform(state.repacks().getReplacedPacksList(), packDirectory::openPack));
+      packDirectory.deletePacksExcept(listed);
     }
   }
 
@@ -282,6 +325,7 @@ final class AppliedState {
             packs,
             List.copyOf(views),
             isValidated ? state.unprovenVersion() : digest.version(),
-            walkResults);
+            walkResults,
+            state.repacks());
   }
 }

@@ -33,6 +33,10 @@ final class DecisionBatch {
     return refState;
   }
 
+  long getPruneVersion() {
+    return applied.getState().repacks().getPruneVersion();
+  }
+
   long getTimeMillis() {
     return timeMillis;
   }

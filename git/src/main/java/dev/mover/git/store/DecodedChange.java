@@ -12,6 +12,7 @@ import dev.mover.git.pack.object.GitObject;
 import dev.mover.git.pack.write.PackEncoder;
 import dev.mover.git.proto.Head;
 import dev.mover.git.proto.ReflogRecord;
+import dev.mover.git.proto.Repack;
 import dev.mover.git.proto.RepositoryChange;
 import dev.mover.git.refs.RefState;
 import dev.mover.git.refs.RefUpdate;
@@ -166,6 +167,23 @@ final class DecodedChange {
         body.getPayloadPack(),
         payloads.getPath(getPayload(body.getPackPayload())),
         payloads.getPath(getPayload(body.getIndexPayload())));
+  }
+
+  @Nullable Repack findRepack() {
+    return body.hasRepack() ? body.getRepack() : null;
+  }
+
+  /** Links the packs of a {@link Repack}. */
+  List<StoredPack> linkNewPacks(PackDirectory directory) throws IOException {
+    List<StoredPack> packs = new ArrayList<>();
+    for (Repack.PayloadPack pack : body.getRepack().getPacksList()) {
+      packs.add(
+          directory.linkPack(
+              pack.getRecord(),
+              payloads.getPath(getPayload(pack.getDataPayload())),
+              payloads.getPath(getPayload(pack.getIndexPayload()))));
+    }
+    return packs;
   }
 
   private Payload getPayload(String id) {

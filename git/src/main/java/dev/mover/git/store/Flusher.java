@@ -11,6 +11,7 @@ import dev.mover.git.refs.PackedRefsPager;
 import dev.mover.git.refs.RefPager;
 import dev.mover.git.refs.RefTable;
 import dev.mover.git.refs.RefUpdate;
+import dev.mover.protocol.Change;
 import dev.mover.runtime.RandomIds;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.background.ProcessorMeter;
@@ -22,6 +23,8 @@ import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.FlushException;
+import dev.mover.storage.spi.RetryableException;
 import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SnapshotSource;
 import java.io.IOException;
@@ -91,6 +94,43 @@ final class Flusher {
     }
   }
 
+  /** Applies a repack. The flush before it puts every replaced object in a pack file. */
+  void applyRepack(Change change, DecodedChange decoded) throws IOException {
+    synchronized (fileLock) {
+      try {
+        flushChanges();
+      } catch (CorruptCopyException e) {
+        throw e;
+      } catch (IOException e) {
+        throw new FlushException(e);
+      }
+      applied.applyChange(change, decoded);
+    }
+  }
+
+  /** Deletes the packs that repacks have replaced, if this replica is whole without them. */
+  void deleteReplacedPacks() throws IOException {
+    mergeLock.lock();
+    try {
+      flushChanges();
+      ReplacedPacks replaced = new ReplacedPacks(files, flushed.repacks().getReplacedPacksList());
+      Failpoints.reach("git.repack.flushed");
+      // This also finds a ref of another program, which may need a replaced pack.
+      verifyFiles(/* checkContent= */ true, /* refsKnown= */ true);
+      verifyConnectivity(/* storesResults= */ false);
+      try (AppliedState.View view = applied.openView()) {
+        replaced.deleteFiles(view);
+      }
+      Failpoints.reach("git.repack.deleted");
+      synchronized (fileLock) {
+        applied.recordDeletedPacks(replaced.records().size());
+        commitBatch(applied.beginFlush(), false);
+      }
+    } finally {
+      mergeLock.unlock();
+    }
+  }
+
   void runMaintenance(boolean pinned, ReachabilityStore reachability) throws IOException {
     mergeLock.lock();
     try {
@@ -133,6 +173,7 @@ final class Flusher {
           PackMerge reopened =
               new PackMerge(List.of(packs.openPack(pack.record())), List.of(pack), 0, true);
           synchronized (fileLock) {
+            checkInputsAreCurrent(reopened, applied.getState());
             flushed = flushed.withMerge(reopened);
             applied.finishMerge(reopened);
           }
@@ -161,7 +202,10 @@ final class Flusher {
     List<StoredPack> localPacks = flushed.packs();
     try (AppliedState.View view = applied.openView();
         UnindexedPacks unindexed = new UnindexedPacks(packs, target.spaceCheck())) {
-      PackReconstructor reconstructor = new PackReconstructor(packs, localPacks, peers);
+      long pruneVersion = view.state().repacks().getPruneVersion();
+      PackReconstructor reconstructor =
+          new PackReconstructor(
+              packs, localPacks, PackReconstructor.selectPrunedPeers(peers, pruneVersion));
       List<StoredPack> damaged = reconstructor.getDamagedPacks();
       if (damaged.isEmpty()) {
         return;
@@ -328,6 +372,7 @@ final class Flusher {
   private long checkConnectivity(PackMerge merge) throws IOException {
     try (MemoryReservation share = reserveForWalk();
         AppliedState.View view = applied.openView()) {
+      checkInputsAreCurrent(merge, view.state());
       RepositoryState state = view.state().withMerge(merge);
       List<Pack> allPacks = new ArrayList<>(Lists.transform(state.packs(), StoredPack::pack));
       allPacks.addAll(state.listMemoryPacks());
@@ -393,7 +438,7 @@ final class Flusher {
     PackMerge merge = PackMerge.NONE;
     if (!state.memoryPacks().isEmpty()) {
       List<StoredPack> smallPacks =
-          mayReplacePacks
+          mayReplacePacks && state.packs().containsAll(flushed.packs())
               ? MergePolicy.selectForFlush(flushed.packs(), state.getMemoryPackBytes())
               : List.of();
       merge = PackMerge.mergeUnflushedPacks(state, smallPacks, packs::writeMergedPack);
@@ -414,10 +459,23 @@ final class Flusher {
     DurableFiles.sync(Lists.transform(PackDirectory.listFiles(merge.merged()), packs::getPath));
     Failpoints.reach("git.merge.packSynced");
     synchronized (fileLock) {
+      try {
+        checkInputsAreCurrent(merge, applied.getState());
+      } catch (RetryableException e) {
+        deletePacks(merge.merged());
+        throw e;
+      }
       commitState(flushed.withMerge(merge), List.of());
       applied.finishMerge(merge);
     }
     deletePacks(merge.replaced());
+  }
+
+  private static void checkInputsAreCurrent(PackMerge merge, RepositoryState state)
+      throws RetryableException {
+    if (!state.packs().containsAll(merge.replaced())) {
+      throw new RetryableException("a repack has replaced the packs meanwhile");
+    }
   }
 
   private void commitState(RepositoryState state, List<RefUpdate> updates) throws IOException {

@@ -92,16 +92,28 @@ record ForeignFiles(Path directory, List<String> names) {
   /** Throws unless every file only repeats objects that {@code storedObjects} has. */
   void verifyRedundant(ObjectReader storedObjects) throws IOException {
     for (String name : names) {
-      Matcher loose = LOOSE_OBJECT.matcher(name);
-      boolean isRedundant =
-          loose.matches()
-              ? storedObjects.findObject(ObjectId.fromString(loose.group(1) + loose.group(2)))
-                  != null
-              : PACK.matcher(name).matches() && isRedundantPack(name, storedObjects);
-      if (!isRedundant) {
+      if (!isRedundant(name, storedObjects)) {
         throw new CorruptCopyException("another program has written " + name);
       }
     }
+  }
+
+  /** Returns the files that only repeat objects that {@code storedObjects} has. */
+  ForeignFiles selectRedundant(ObjectReader storedObjects) throws IOException {
+    List<String> redundantNames = new ArrayList<>();
+    for (String name : names) {
+      if (isRedundant(name, storedObjects)) {
+        redundantNames.add(name);
+      }
+    }
+    return new ForeignFiles(directory, redundantNames);
+  }
+
+  private boolean isRedundant(String name, ObjectReader storedObjects) throws IOException {
+    Matcher loose = LOOSE_OBJECT.matcher(name);
+    return loose.matches()
+        ? storedObjects.findObject(ObjectId.fromString(loose.group(1) + loose.group(2))) != null
+        : PACK.matcher(name).matches() && isRedundantPack(name, storedObjects);
   }
 
   /** Deletes the loose objects and packs among the files, and what git has derived from them. */

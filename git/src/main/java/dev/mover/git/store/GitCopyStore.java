@@ -2,13 +2,18 @@ package dev.mover.git.store;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
 import dev.mover.git.fetch.UploadPackService;
 import dev.mover.git.lfs.LfsCatalog;
 import dev.mover.git.proto.Manifest;
+import dev.mover.git.proto.RepackHistory;
+import dev.mover.git.proto.WriteHeader;
 import dev.mover.git.refs.Ref;
+import dev.mover.git.wire.GitRequests;
 import dev.mover.protocol.Change;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.background.ProcessorMeter;
@@ -25,6 +30,7 @@ import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.ProgressListener;
 import dev.mover.storage.spi.ReadFallback;
+import dev.mover.storage.spi.RetryableException;
 import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SnapshotSource;
 import dev.mover.storage.spi.VersionedDigest;
@@ -40,12 +46,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One open replica of a repository. */
 final class GitCopyStore implements CopyStore {
-  private static final Logger LOG = LoggerFactory.getLogger(GitCopyStore.class);
 
   private static final int OVERHEAD_BYTES = 4 << 10;
   private static final int MAX_SNAPSHOT_MEMORY_BYTES = 1 << 20;
@@ -55,6 +58,7 @@ final class GitCopyStore implements CopyStore {
   private final AppliedState applied;
   private final Flusher flusher;
   private final ReachabilityStore reachability;
+  private final RepackGate repackGate = new RepackGate();
   private final LfsCatalog lfsCatalog = new LfsCatalog();
 
   /**
@@ -106,7 +110,12 @@ final class GitCopyStore implements CopyStore {
     DecodedChange decoded = new DecodedChange(change, payloads);
     RefUpdateSize size = decoded.measureLargeRefUpdates();
     try (MemoryReservation _ = reserveIfLarge(size, () -> {})) {
-      applied.applyChange(change, decoded);
+      if (decoded.findRepack() != null) {
+        flusher.applyRepack(change, decoded);
+        reachability.discardIndex();
+      } else {
+        applied.applyChange(change, decoded);
+      }
       if (size.isLarge()) {
         flushAfterApply();
       }
@@ -129,17 +138,47 @@ final class GitCopyStore implements CopyStore {
   @Override
   public PreparedWrite prepareWrite(
       InputStream body, PayloadFiles payloads, ProgressListener listener) throws IOException {
-    try (AppliedState.View view = openView()) {
-      return RepositoryWrite.receive(
-          new BufferedInputStream(body, 512), view, lfsCatalog, payloads, listener);
+    checkIntact();
+    InputStream input = new BufferedInputStream(body, 512);
+    WriteHeader header = GitRequests.parseHeader(input, WriteHeader.parser());
+    try {
+      if (header.hasRepack()) {
+        ByteStreams.exhaust(input);
+        return PreparedRepack.prepare(
+            header.getRepack(), applied, repackGate, account, payloads, listener);
+      }
+      return receiveWrite(header, input, payloads, listener);
     } catch (UncheckedIOException e) {
       throw e.getCause();
+    }
+  }
+
+  private RepositoryWrite receiveWrite(
+      WriteHeader header, InputStream input, PayloadFiles payloads, ProgressListener listener)
+      throws IOException {
+    RepackGate.Ticket ticket = repackGate.beginWrite();
+    try (AppliedState.View view = openView()) {
+      return RepositoryWrite.receive(header, input, view, ticket, lfsCatalog, payloads, listener);
+    } catch (IOException | RuntimeException e) {
+      ticket.close();
+      throw e;
     }
   }
 
   @Override
   public List<WriteDecision> decideWrites(List<PreparedWrite> writes) throws IOException {
     checkIntact();
+    for (PreparedWrite write : writes) {
+      if (write instanceof PreparedRepack repack) {
+        if (writes.size() > 1) {
+          throw new RetryableException("a repack is decided alone");
+        }
+        return List.of(repack.decide());
+      }
+    }
+    repackGate.admitWrites(
+        Lists.transform(writes, write -> ((RepositoryWrite) write).getTicket()),
+        getVersionedDigest().version());
     RefUpdateSize size = RefUpdateSize.ZERO;
     for (PreparedWrite write : writes) {
       size = size.plus(((RepositoryWrite) write).getUpdateSize());
@@ -276,13 +315,35 @@ final class GitCopyStore implements CopyStore {
   @Override
   public void runMaintenance(boolean pinned) throws IOException {
     checkIntact();
-    flusher.runMaintenance(pinned, reachability);
+    try {
+      if (hasReplacedFiles()) {
+        reachability.deleteIndex();
+        flusher.deleteReplacedPacks();
+      }
+      flusher.runMaintenance(pinned, reachability);
+    } catch (RetryableException _) {
+      // The next maintenance follows the repack that has discarded this merge.
+      return;
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
     reachability.runMaintenance(pinned);
   }
 
   @Override
   public boolean needsMaintenance() {
-    return reachability.needsMaintenance();
+    return reachability.needsMaintenance() || hasReplacedFiles();
+  }
+
+  @Override
+  public boolean hasReplacedFiles() {
+    return applied.getState().repacks().getReplacedPacksCount() > 0;
+  }
+
+  @Override
+  public long getRepackedVersion() {
+    RepackHistory repacks = applied.getState().repacks();
+    return repacks.getReplacedPacksCount() > 0 ? 0 : repacks.getRepackVersion();
   }
 
   @Override
@@ -329,13 +390,7 @@ final class GitCopyStore implements CopyStore {
   public void close() {
     reachability.close();
     applied.close();
-    for (ChunkedFile file : PackDirectory.listFiles(applied.getState().packs())) {
-      try {
-        file.content().openIfRetained();
-      } catch (IOException e) {
-        LOG.debug("A reader of {} will find it damaged", file.name(), e);
-      }
-    }
+    PackDirectory.openRetainedFiles(applied.getState().packs());
   }
 
   /** See {@link Flusher#pageRefs}. */

@@ -3,7 +3,6 @@ package dev.mover.git.store;
 import com.google.common.base.Preconditions;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.git.pack.Pack;
-import dev.mover.git.pack.io.ByteSource;
 import dev.mover.git.pack.verify.MergeProof;
 import dev.mover.git.proto.PackRecord;
 import dev.mover.runtime.RandomIds;
@@ -21,9 +20,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The files in objects/pack. Nothing here is durable until {@link RepositoryFiles} commits it. */
 final class PackDirectory {
+  private static final Logger LOG = LoggerFactory.getLogger(PackDirectory.class);
   static final int CHUNK_CONCURRENCY = 4;
 
   private static final Pattern OWN_FILE_NAME =
@@ -59,16 +61,15 @@ final class PackDirectory {
 
   /** Returns a pack whose files are opened on demand. */
   StoredPack openPack(PackRecord record) {
-    String dataName = StoredPack.getDataFileName(record.getId());
+    return locatePack(record.getId()).openPack(record);
+  }
+
+  PackPaths locatePack(String id) {
+    String dataName = StoredPack.getDataFileName(id);
     Preconditions.checkArgument(
-        OWN_FILE_NAME.matcher(dataName).matches(), "invalid pack id %s", record.getId());
-    Path indexFile = directory.resolve(StoredPack.getIndexFileName(record.getId()));
-    return new StoredPack(
-        record,
-        Pack.withGitIndex(
-            ByteSource.wrapFile(directory.resolve(dataName), record.getData().getSizeBytes()),
-            ByteSource.wrapFile(indexFile, record.getIndex().getSizeBytes()),
-            record.getObjectCount()));
+        OWN_FILE_NAME.matcher(dataName).matches(), "invalid pack id %s", id);
+    return new PackPaths(
+        id, directory.resolve(dataName), directory.resolve(StoredPack.getIndexFileName(id)));
   }
 
   /** Hard-links a pushed pack, replacing the links of an attempt before a crash. */
@@ -185,6 +186,17 @@ final class PackDirectory {
         listChunks(packs),
         sizeBytes > ChunkedFile.CHUNK_BYTES ? maxConcurrency : 1,
         chunk -> PackFile.verifyChunk(getPath(chunk.file()), chunk));
+  }
+
+  /** Opens the files for their current readers, who then no longer depend on the paths. */
+  static void openRetainedFiles(List<StoredPack> packs) {
+    for (ChunkedFile file : listFiles(packs)) {
+      try {
+        file.content().openIfRetained();
+      } catch (IOException e) {
+        LOG.debug("A reader of {} will find it damaged", file.name(), e);
+      }
+    }
   }
 
   static List<ChunkedFile> listFiles(List<StoredPack> packs) {

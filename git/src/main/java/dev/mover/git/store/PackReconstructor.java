@@ -14,11 +14,13 @@ import dev.mover.git.pack.verify.EntryPatcher;
 import dev.mover.git.pack.verify.ReconstructedPack;
 import dev.mover.git.pack.verify.StoredEntry;
 import dev.mover.git.pack.verify.UnindexedEntries;
+import dev.mover.git.proto.Manifest;
 import dev.mover.git.proto.PackRecord;
 import dev.mover.git.proto.SnapshotHeader;
 import dev.mover.git.proto.SnapshotRequest;
 import dev.mover.git.refs.Ref;
 import dev.mover.git.store.ChunkedFile.Chunk;
+import dev.mover.protocol.namespace.PruneRules;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.storage.spi.CorruptCopyException;
@@ -195,7 +197,23 @@ final class PackReconstructor {
     }
   }
 
+  /** Leaves out the peers that may still have what the prune at {@code pruneVersion} dropped. */
+  static List<SnapshotSource> selectPrunedPeers(List<SnapshotSource> peers, long pruneVersion) {
+    return peers.stream()
+        .filter(
+            peer ->
+                pruneVersion == 0
+                    || PruneRules.mayCopyAllObjects(
+                        fetchManifest(peer).getRepacks().getPruneVersion(), pruneVersion))
+        .toList();
+  }
+
   private static List<PackRecord> listPacks(SnapshotSource peer) {
+    return fetchManifest(peer).getPacksList();
+  }
+
+  /** Returns an empty manifest if the peer fails. */
+  private static Manifest fetchManifest(SnapshotSource peer) {
     ByteString request =
         SnapshotRequest.newBuilder()
             .setOverview(SnapshotRequest.Overview.newBuilder().setOmitsInlinePacks(true))
@@ -206,10 +224,10 @@ final class PackReconstructor {
       if (header == null) {
         throw new EOFException("snapshot response is empty");
       }
-      return header.getManifest().getPacksList();
+      return header.getManifest();
     } catch (IOException e) {
       LOG.debug("A peer cannot list its packs", e);
-      return List.of();
+      return Manifest.getDefaultInstance();
     }
   }
 

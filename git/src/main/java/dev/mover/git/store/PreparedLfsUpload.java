@@ -59,6 +59,11 @@ record PreparedLfsUpload(RepositoryChange change, List<Payload> payloads)
   }
 
   @Override
+  public boolean usesStoredObjects() {
+    return false;
+  }
+
+  @Override
   public List<Payload> getPayloads() {
     return payloads;
   }

@@ -78,6 +78,10 @@ record ReachabilityFile(Path path) {
         });
   }
 
+  void deleteFile() {
+    var _ = path.toFile().delete();
+  }
+
   /** An index of any replica of the repository is valid for the packs that this one shares. */
   void fetchIfAbsent(SnapshotSource source) {
     if (getSizeBytes() == 0) {

@@ -20,6 +20,7 @@ import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.ProgressListener;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -90,7 +91,7 @@ final class ReachabilityStore implements ReachabilitySource {
     }
     ReachabilityIndex index = ReachabilityIndexer.indexHistory(head, previous, reader, listener);
     ReachabilityLookup lookup = new ReachabilityLookup(index, reader);
-    if (previous != null && hasMergedPack(lookup)) {
+    if ((previous != null && hasMergedPack(lookup)) || precedesRepack(reader)) {
       return lookup; // It would replace the result of followMerge.
     }
     cached.setIndex(index);
@@ -137,6 +138,18 @@ final class ReachabilityStore implements ReachabilitySource {
     }
   }
 
+  /** Follows a repack. The index would cover none of the new packs, and name pruned objects. */
+  void discardIndex() {
+    unwritten.set(null);
+    cached.evict();
+  }
+
+  /** Only maintenance calls this. The next {@link #runMaintenance} starts a new index. */
+  void deleteIndex() {
+    discardIndex();
+    file.deleteFile();
+  }
+
   /** Ends the background task. */
   void close() {
     isClosed = true;
@@ -151,6 +164,7 @@ final class ReachabilityStore implements ReachabilitySource {
       // The other reader may wait for the same pool.
       oldReader.releaseMemory();
       if (previous != null
+          && after.state().repacks().getReplacedPacksCount() == 0
           && previous.isComplete()
           && !new ReachabilityLookup(previous.getIndex(), reader).isComplete()) {
         ReachabilityIndex index =
@@ -184,6 +198,7 @@ final class ReachabilityStore implements ReachabilitySource {
       reader.setProgressListener(listener);
       reader
           .runRestartable(() -> Optional.ofNullable(updateIndex(head.getId(), reader, listener)))
+          .filter(_ -> !precedesRepack(reader))
           .ifPresent(lookup -> unwritten.set(lookup.getIndex()));
     } catch (IOException | UncheckedIOException e) {
       // A clone walks the history instead, and reports any damage.
@@ -197,6 +212,15 @@ final class ReachabilityStore implements ReachabilitySource {
   private boolean hasMergedPack(ReachabilityLookup lookup) {
     List<Pack> currentPacks = Lists.transform(applied.getState().packs(), StoredPack::pack);
     return lookup.getPacks().stream().anyMatch(values -> !currentPacks.contains(values.pack()));
+  }
+
+  /** Also true after a merge of all packs, which then costs another walk. */
+  private boolean precedesRepack(ObjectReader reader) {
+    RepositoryState state = applied.getState();
+    return state.repacks().getRepackVersion() > 0
+        && !reader.getPacks().isEmpty()
+        && Collections.disjoint(
+            reader.getPacks(), Lists.transform(state.packs(), StoredPack::pack));
   }
 
   private static boolean isStale(long indexedObjectCount, long objectCount) {

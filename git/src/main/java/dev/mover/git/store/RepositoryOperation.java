@@ -59,6 +59,11 @@ sealed interface RepositoryOperation
     return 0;
   }
 
+  /** Returns false if the change refers to no object but those that it carries. */
+  default boolean usesStoredObjects() {
+    return true;
+  }
+
   default List<Payload> getPayloads() {
     return List.of();
   }

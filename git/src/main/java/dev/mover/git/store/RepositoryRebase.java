@@ -11,12 +11,18 @@ import dev.mover.git.refs.Ref;
 import dev.mover.git.refs.RefDigests;
 import dev.mover.git.refs.RefTable;
 import dev.mover.protocol.Digest;
+import dev.mover.protocol.namespace.PruneRules;
+import dev.mover.runtime.RandomIds;
+import dev.mover.runtime.memory.MemoryBudget;
+import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.ProgressListener;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.eclipse.jgit.lib.ObjectId;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,9 +62,13 @@ final class RepositoryRebase {
 
   private void rebaseFiles() throws IOException {
     Manifest manifest = recoverManifest(damaged);
-    List<PackRecord> basePacks = recoverManifest(base).getPacksList();
+    Manifest baseManifest = recoverManifest(base);
+    List<PackRecord> basePacks = baseManifest.getPacksList();
     Manifest.Builder rebased =
         manifest.toBuilder().clearWalkResults().clearPacks().addAllPacks(basePacks);
+    if (manifest.hasRepacks()) {
+      rebased.getRepacksBuilder().clearReplacedPacks();
+    }
     for (PackRecord record : manifest.getPacksList()) {
       if (!basePacks.contains(record) && linkIfIntact(record)) {
         rebased.addPacks(record);
@@ -71,8 +81,37 @@ final class RepositoryRebase {
             Lists.transform(state.packs().subList(0, basePacks.size()), StoredPack::pack))
         .checkRoots(state.listRoots());
     state.verifyReflog(Lists.transform(state.packs(), StoredPack::pack));
+    if (!PruneRules.mayCopyAllObjects(
+        baseManifest.getRepacks().getPruneVersion(), manifest.getRepacks().getPruneVersion())) {
+      state = repeatPrune(state, rebased, manifest.getPacksList());
+    }
     base.deleteMetadata();
     base.initialize(state, /* verifyRefs= */ true);
+  }
+
+  /** Drops what only the older replica has and {@code state} does not need. */
+  private RepositoryState repeatPrune(
+      RepositoryState state, Manifest.Builder rebased, List<PackRecord> prunedPacks)
+      throws IOException {
+    PackDirectory packs = base.getPacks();
+    PackPaths paths = packs.locatePack(RandomIds.generateId());
+    rebased.clearPacks();
+    new RepackBuilder(
+            OptionalLong.of(state.repacks().getKeptReflogPosition()),
+            MemoryBudget.PROCESS.getAccount(MemoryPool.WORK, "background"),
+            ProgressListener.NONE)
+        .writePack(
+            state,
+            state.packs().stream().filter(pack -> prunedPacks.contains(pack.record())).toList(),
+            List.of(),
+            paths,
+            _ -> {})
+        .ifPresent(rebased::addPacks);
+    RepositoryState pruned =
+        RepositoryState.fromManifest(rebased.build(), state.refState().refs(), packs);
+    packs.deletePacksExcept(pruned.packs());
+    ReachabilityFile.locate(base.getDirectory()).deleteFile();
+    return pruned;
   }
 
   private boolean linkIfIntact(PackRecord record) throws IOException {

@@ -174,6 +174,11 @@ final class RepositoryRestore {
           .fetchPacks(selectPacks(state.packs(), id -> !completePackIds.contains(id)), heldPackIds);
       packs.verifySizes(state.packs());
     }
+    Manifest older = state.repacks().getRepackVersion() > 0 ? files.readManifest() : null;
+    if (older != null
+        && older.getRepacks().getRepackVersion() != state.repacks().getRepackVersion()) {
+      ReachabilityFile.locate(files.getDirectory()).deleteFile();
+    }
     if (hasReachabilityIndex) {
       ReachabilityFile.locate(files.getDirectory()).fetchIfAbsent(source);
     }

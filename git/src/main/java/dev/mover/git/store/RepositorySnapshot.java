@@ -65,7 +65,9 @@ final class RepositorySnapshot implements CopySnapshot {
               state,
               MergePolicy.selectForSnapshot(state, MAX_INLINE_BYTES),
               RepositorySnapshot::mergeInMemory);
-      return new RepositorySnapshot(view, state.withMerge(merge), reachability);
+      int replacedCount = state.repacks().getReplacedPacksCount();
+      return new RepositorySnapshot(
+          view, state.withMerge(merge).withoutReplacedPacks(replacedCount), reachability);
     } catch (IOException e) {
       view.close();
       throw e;

@@ -11,6 +11,8 @@ import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.Pack;
 import dev.mover.git.proto.Head;
 import dev.mover.git.proto.Manifest;
+import dev.mover.git.proto.Repack;
+import dev.mover.git.proto.RepackHistory;
 import dev.mover.git.proto.RepositoryChangeOrBuilder;
 import dev.mover.git.refs.LfsIndex;
 import dev.mover.git.refs.Ref;
@@ -44,7 +46,8 @@ record RepositoryState(
     List<StoredPack> packs,
     List<MemoryPacks.View> memoryPacks,
     long unprovenVersion,
-    WalkResults walkResults) {
+    WalkResults walkResults,
+    RepackHistory repacks) {
   static final long PROVEN = -1;
   private static final int FORMAT_VERSION = 1;
 
@@ -58,7 +61,8 @@ record RepositoryState(
           List.of(),
           List.of(),
           PROVEN,
-          WalkResults.ofWalkedPacks(List.of()));
+          WalkResults.ofWalkedPacks(List.of()),
+          RepackHistory.getDefaultInstance());
 
   private static final int TRANSFER_BYTES_PER_REF = 72;
 
@@ -72,7 +76,8 @@ record RepositoryState(
         manifest.getPacksList().stream().map(directory::openPack).toList(),
         List.of(),
         ConnectivityProof.isProven(manifest) ? PROVEN : manifest.getVersion(),
-        WalkResults.fromManifest(manifest));
+        WalkResults.fromManifest(manifest),
+        manifest.getRepacks());
   }
 
   /** Returns the part of the manifest's digest that covers the refs and HEAD. */
@@ -92,6 +97,7 @@ record RepositoryState(
   static boolean hasMetadata(RepositoryChangeOrBuilder change) {
     return change.hasReflogRecord()
         || change.hasPolicy()
+        || change.hasRepack()
         || change.hasLfsObject()
         || change.getRestoredRecordsCount() > 0;
   }
@@ -120,8 +126,12 @@ record RepositoryState(
 
   Manifest toManifest() {
     Preconditions.checkState(memoryPacks.isEmpty(), "a manifest cannot list packs in memory");
+    Manifest.Builder builder = Manifest.newBuilder();
+    if (repacks.getRepackVersion() > 0) {
+      builder.setRepacks(repacks);
+    }
     Manifest manifest =
-        Manifest.newBuilder()
+        builder
             .setFormatVersion(
                 selectFormatVersion(!refState.getMetadataDigest().equals(Digest.EMPTY)))
             .setReflog(refState.reflog().toBytes())
@@ -165,9 +175,11 @@ record RepositoryState(
 
   /** Returns the approximate size of a snapshot. */
   long getSizeBytes() {
-    return packs.stream().mapToLong(StoredPack::getSizeBytes).sum()
-        + getMemoryPackBytes()
-        + (long) TRANSFER_BYTES_PER_REF * refState.refs().getRefCount();
+    return getPackBytes() + (long) TRANSFER_BYTES_PER_REF * refState.refs().getRefCount();
+  }
+
+  long getPackBytes() {
+    return packs.stream().mapToLong(StoredPack::getSizeBytes).sum() + getMemoryPackBytes();
   }
 
   long getMemoryPackBytes() {
@@ -187,12 +199,52 @@ record RepositoryState(
         List.copyOf(newPacks),
         List.copyOf(memoryPacks.subList(merge.replacedViewCount(), memoryPacks.size())),
         unprovenVersion,
-        merge.isProven() ? walkResults.withPacks(merge.merged(), replaced) : WalkResults.NONE);
+        merge.isProven() ? walkResults.withPacks(merge.merged(), replaced) : WalkResults.NONE,
+        repacks);
+  }
+
+  /** Returns the state after {@code repack}, which is unproven until this member has walked it. */
+  RepositoryState withRepack(long version, Repack repack, List<StoredPack> newPacks) {
+    RepackHistory.Builder history =
+        repacks.toBuilder()
+            .setRepackVersion(version)
+            .addAllReplacedPacks(Lists.transform(packs, StoredPack::record));
+    if (repack.hasKeptReflogPosition()) {
+      history
+          .setPruneVersion(version)
+          .setKeptReflogPosition(
+              Math.max(repack.getKeptReflogPosition(), repacks.getKeptReflogPosition()));
+    }
+    return new RepositoryState(
+        new VersionedDigest(version, versionedDigest.digest()),
+        refState,
+        List.copyOf(newPacks),
+        List.of(),
+        version,
+        WalkResults.NONE,
+        history.build());
+  }
+
+  /** Returns this state without the first {@code count} of its replaced packs. */
+  RepositoryState withoutReplacedPacks(int count) {
+    RepackHistory history =
+        repacks.toBuilder()
+            .clearReplacedPacks()
+            .addAllReplacedPacks(Iterables.skip(repacks.getReplacedPacksList(), count))
+            .build();
+    return new RepositoryState(
+        versionedDigest, refState, packs, memoryPacks, unprovenVersion, walkResults, history);
   }
 
   RepositoryState withRefs(RefTable refs) {
     return new RepositoryState(
-        versionedDigest, refState.withRefs(refs), packs, memoryPacks, unprovenVersion, walkResults);
+        versionedDigest,
+        refState.withRefs(refs),
+        packs,
+        memoryPacks,
+        unprovenVersion,
+        walkResults,
+        repacks);
   }
 
   boolean isProven() {
@@ -213,13 +265,14 @@ record RepositoryState(
             packs,
             memoryPacks,
             PROVEN,
-            WalkResults.ofWalkedPacks(packs));
+            WalkResults.ofWalkedPacks(packs),
+            repacks);
   }
 
   /** Returns this state once a walk has found damage, which every later check must find again. */
   RepositoryState withoutWalkResults() {
     return new RepositoryState(
-        versionedDigest, refState, packs, memoryPacks, unprovenVersion, WalkResults.NONE);
+        versionedDigest, refState, packs, memoryPacks, unprovenVersion, WalkResults.NONE, repacks);
   }
 
   /** Opens a reader for background work. */

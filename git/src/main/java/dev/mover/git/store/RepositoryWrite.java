@@ -9,11 +9,11 @@ import dev.mover.git.proto.RepositoryChange;
 import dev.mover.git.proto.WriteHeader;
 import dev.mover.git.refs.ClientChanges;
 import dev.mover.git.refs.RefState;
-import dev.mover.git.wire.GitRequests;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.ImportCondition;
 import dev.mover.protocol.Payload;
 import dev.mover.protocol.RefSet;
+import dev.mover.protocol.namespace.PruneRules;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.PreparedWrite;
@@ -28,12 +28,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A validated write to a repository: an operation, and what the reflog records about it. */
 final class RepositoryWrite implements PreparedWrite {
+  static final String UPGRADE_REASON =
+      "every member of the namespace must run version 0.4.0; finish the upgrade first";
+
   /** An upper bound on HEAD's target, a subject and the fixed fields of a change. */
   private static final int MAX_OVERHEAD_BYTES = 4096;
 
   private final RepositoryOperation operation;
   private final Author author;
   private final ProgressListener progressListener;
+  private final RepackGate.Ticket ticket;
+  private final long validatedVersion;
 
   /** Set for an import. It has the records up to the write's preparation. */
   private final @Nullable ClientChanges clientChanges;
@@ -45,7 +50,11 @@ final class RepositoryWrite implements PreparedWrite {
       RepositoryOperation operation,
       Author author,
       ProgressListener progressListener,
-      @Nullable ClientChanges clientChanges) {
+      @Nullable ClientChanges clientChanges,
+      RepackGate.Ticket ticket,
+      long validatedVersion) {
+    this.ticket = ticket;
+    this.validatedVersion = validatedVersion;
     this.operation = operation;
     this.author = author;
     this.progressListener = progressListener;
@@ -54,13 +63,14 @@ final class RepositoryWrite implements PreparedWrite {
 
   /** Reads a write to its end, and does the validation that needs no lock. */
   static RepositoryWrite receive(
+      WriteHeader header,
       InputStream input,
       AppliedState.View view,
+      RepackGate.Ticket ticket,
       LfsCatalog lfsCatalog,
       PayloadFiles payloads,
       ProgressListener listener)
       throws IOException {
-    WriteHeader header = GitRequests.parseHeader(input, WriteHeader.parser());
     view.reader().setProgressListener(listener);
     RepositoryOperation operation =
         switch (header.getOperationCase()) {
@@ -72,14 +82,21 @@ final class RepositoryWrite implements PreparedWrite {
           case REFLOG_RESTORE -> PreparedReflogRestore.parse(header.getReflogRestore());
           case LFS_UPLOAD ->
               PreparedLfsUpload.receive(header.getLfsUpload(), input, view, lfsCatalog, payloads);
-          case OPERATION_NOT_SET -> throw new InvalidRequestException("unknown write operation");
+          case REPACK, OPERATION_NOT_SET ->
+              throw new InvalidRequestException("unknown write operation");
         };
     ClientChanges clientChanges = null;
     if (header.hasImportPush()) {
       clientChanges = new ClientChanges();
       clientChanges.addRecords(view.openReflog());
     }
-    return new RepositoryWrite(operation, header.getAuthor(), listener, clientChanges);
+    return new RepositoryWrite(
+        operation,
+        header.getAuthor(),
+        listener,
+        clientChanges,
+        ticket,
+        view.state().versionedDigest().version());
   }
 
   @Override
@@ -102,7 +119,13 @@ final class RepositoryWrite implements PreparedWrite {
 
   /** A write owns no files: payloads belong to the storage node once they are added. */
   @Override
-  public void close() {}
+  public void close() {
+    ticket.close();
+  }
+
+  RepackGate.Ticket getTicket() {
+    return ticket;
+  }
 
   RefUpdateSize getUpdateSize() {
     return operation.getUpdateSize();
@@ -115,13 +138,14 @@ final class RepositoryWrite implements PreparedWrite {
 
   /** Decides the write after the earlier ones of {@code batch}, and adds it to the batch. */
   WriteDecision decide(DecisionBatch batch) throws IOException {
+    if (operation.usesStoredObjects()
+        && !PruneRules.mayCommitPush(validatedVersion, batch.getPruneVersion())) {
+      throw new RetryableException("the repository was pruned during the push");
+    }
     RefState current = batch.getRefState();
     RepositoryOperation.Result result = operation.decide(current);
     if (RepositoryState.hasMetadata(result.change()) && featureLevel < FeatureLevel.RELEASE_0_4) {
-      result =
-          RepositoryOperation.Result.ofRejection(
-              "every member of the namespace must run version 0.4.0; finish the upgrade first",
-              current);
+      result = RepositoryOperation.Result.ofRejection(UPGRADE_REASON, current);
     }
     if (result.change().getRestoredRecordsCount() > 0 && batch.extendsReflog()) {
       throw new RetryableException("another write is extending the reflog");
@@ -179,7 +203,7 @@ final class RepositoryWrite implements PreparedWrite {
             .allMatch(hash -> resolvedHashes.contains(hash) || !changes.containsHash(hash));
   }
 
-  private static ByteString encodeBody(RepositoryChange.Builder change) {
+  static ByteString encodeBody(RepositoryChange.Builder change) {
     return change.build().getSerializedSize() == 0
         ? ByteString.EMPTY
         : ConnectivityProof.encodeValidatedChange(

@@ -17,6 +17,7 @@ import dev.mover.git.proto.MetadataQuery;
 import dev.mover.git.proto.PolicyUpdate;
 import dev.mover.git.proto.ReadHeader;
 import dev.mover.git.proto.ReflogRestore;
+import dev.mover.git.proto.RepackRequest;
 import dev.mover.git.proto.WriteHeader;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.ResourceAccess.RequestBody;
@@ -135,6 +136,11 @@ public final class GitRequests {
     return encodeDelimited(
             WriteHeader.newBuilder().setAuthor(author).setPolicyUpdate(update).build())
         ::writeTo;
+  }
+
+  /** Returns a write whose outcome is a {@link dev.mover.git.proto.RepackOutcome}. */
+  public static RequestBody encodeRepack(RepackRequest request) {
+    return encodeDelimited(WriteHeader.newBuilder().setRepack(request).build())::writeTo;
   }
 
   /** Returns a write whose outcome is empty, or a {@link PushOutcome} with the reason. */

@@ -154,7 +154,10 @@ final class WriteBatch {
           .getReceiptBuilder()
           .setOutcome(decision.outcome());
       contentDecisions.put(contentSubmissions.get(index), decision);
-      changes.get(index).addAllPayloads(contents.get(index).getPayloads());
+      changes
+          .get(index)
+          .addAllPayloads(contents.get(index).getPayloads())
+          .setErasesData(contents.get(index).erasesData());
       if (changes.get(index).hasAttributes()) {
         changes
             .get(index)

@@ -5,6 +5,7 @@ import dev.mover.storage.payload.PayloadStore;
 import dev.mover.storage.replica.DiskSpace;
 import dev.mover.storage.spi.InsufficientSpaceException;
 import dev.mover.storage.spi.PayloadFiles;
+import dev.mover.storage.spi.ProgressListener;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,10 +18,18 @@ import java.util.function.Consumer;
  * #close} deletes them unless an entry may refer to them.
  */
 final class WritePayloads implements PayloadFiles, Closeable {
+  /** See {@link dev.mover.storage.payload.PayloadReplicator#replicatePayloads}. */
+  @FunctionalInterface
+  interface Replicator {
+    boolean replicatePayloads(List<Payload> payloads, ProgressListener listener)
+        throws IOException, InterruptedException;
+  }
+
   private final PayloadStore store;
   private final DiskSpace diskSpace;
   private final PendingWrite write;
   private final Consumer<List<Payload>> discardListener;
+  private final Replicator replicator;
   private final List<Payload> payloads = new ArrayList<>();
   private long chargedBytes;
 
@@ -29,7 +38,9 @@ final class WritePayloads implements PayloadFiles, Closeable {
       PayloadStore store,
       DiskSpace diskSpace,
       PendingWrite write,
-      Consumer<List<Payload>> discardListener) {
+      Consumer<List<Payload>> discardListener,
+      Replicator replicator) {
+    this.replicator = replicator;
     this.store = store;
     this.diskSpace = diskSpace;
     this.write = write;
@@ -66,6 +77,17 @@ final class WritePayloads implements PayloadFiles, Closeable {
   @Override
   public Path getPath(Payload payload) {
     return store.getPath(payload);
+  }
+
+  /** The commit repeats a failed replication, and reports its cause. */
+  @Override
+  public void replicateEarly(List<Payload> addedPayloads) throws IOException {
+    try {
+      var _ = replicator.replicatePayloads(addedPayloads, write.getDeadline());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("interrupted while replicating payloads", e);
+    }
   }
 
   @Override

@@ -31,6 +31,7 @@ import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InsufficientSpaceException;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.PreparedWrite;
+import dev.mover.storage.spi.ProgressListener;
 import dev.mover.storage.spi.RetryableException;
 import dev.mover.storage.state.NamespaceState;
 import java.io.IOException;
@@ -214,7 +215,12 @@ public final class WriteService {
   private AccessResponse writeContent(Replica replica, WriteQueue queue, PendingWrite write)
       throws IOException, InterruptedException {
     WritePayloads files =
-        new WritePayloads(payloads, diskSpace, write, payloadReplicator::discardOnPeers);
+        new WritePayloads(
+            payloads,
+            diskSpace,
+            write,
+            payloadReplicator::discardOnPeers,
+            payloadReplicator::replicatePayloads);
     InputStream body = write.getDeadline().openBody();
     try (files;
         ReplicaHandle handle = replica.acquireHandle();
@@ -223,7 +229,8 @@ public final class WriteService {
                 MemoryBudget.PROCESS.getAccount(
                     MemoryPool.PREPARED_WRITES, replica.getId().getResourceId()));
         PreparedWrite content =
-            prepareContent(handle, memory.wrapBody(body), files, write.getDeadline())) {
+            prepareContent(
+                handle, memory.wrapBody(body), files, () -> reportProgress(replica, write))) {
       content.setContext(group.getStatus().featureLevel(), write.getRequest().getImportCondition());
       memory.reserveForCommit(content.getMaxBodyBytes());
       return commitContent(replica, queue, write, content);
@@ -301,13 +308,21 @@ public final class WriteService {
         NO_SPACE_MESSAGE + " for a write of at least " + sizeBytes + " bytes");
   }
 
+  /** Ends a long validation after a Seal, since it would delay the old copy's deletion. */
+  private static void reportProgress(Replica replica, PendingWrite write) throws IOException {
+    if (replica.getRecord().hasSuccessor()) {
+      throw new RetryableException("the resource has moved");
+    }
+    write.getDeadline().reportProgress();
+  }
+
   /** A body that a deposed leader finds invalid may be valid against the current state. */
   private PreparedWrite prepareContent(
-      ReplicaHandle handle, InputStream body, WritePayloads files, WriteDeadline deadline)
+      ReplicaHandle handle, InputStream body, WritePayloads files, ProgressListener listener)
       throws IOException {
     long term = group.getStatus().term();
     try {
-      return handle.getStore().prepareWrite(body, files, deadline);
+      return handle.getStore().prepareWrite(body, files, listener);
     } catch (InvalidRequestException e) {
       group.getLog().awaitReadIndex();
       if (group.getStatus().term() != term) {

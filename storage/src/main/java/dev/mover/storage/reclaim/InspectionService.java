@@ -277,6 +277,7 @@ public final class InspectionService {
     report
         .setVersion(storeState.version())
         .setDigest(storeState.digest().toBytes())
+        .setRepackedVersion(store.getRepackedVersion())
         .setSizeBytes(store.getSizeBytes());
   }
 

@@ -365,6 +365,12 @@ public final class Replica {
     return getState().flushedVersion();
   }
 
+  /** See {@link CopyStore#hasReplacedFiles}. Returns false if the store is closed. */
+  public boolean hasReplacedFiles() {
+    CopyStore store = files.findOpenStore();
+    return store != null && store.hasReplacedFiles();
+  }
+
   /** Returns the heap of the open store, or 0. */
   long getHeapBytes() {
     CopyStore store = files.findOpenStore();

@@ -146,7 +146,7 @@ public final class ReplicaMaintenance {
       long version = replica.getFlushedVersion();
       // A move opens its source only to copy it, unless clients also write to it.
       boolean isOnlyCopied = replica.isMovingOut() && replica.getLastChangeNanos() == 0;
-      if (!isOnlyCopied
+      if ((!isOnlyCopied || replica.hasReplacedFiles())
           && (compactedVersions.getOrDefault(replica, replica.getRewriter().getCompactVersion())
                   < version
               || replica.getReader().needsMaintenance())
@@ -184,7 +184,8 @@ public final class ReplicaMaintenance {
     long sizeBytes = Math.min(store.getSizeBytes(), MAX_COMPACTION_BYTES);
     long totalBytes = compactionBytes.addAndGet(sizeBytes);
     try {
-      if (replicas.getDiskSpace().hasSpaceFor(totalBytes)) {
+      // Replaced files free about as much space as a merge can take.
+      if (store.hasReplacedFiles() || replicas.getDiskSpace().hasSpaceFor(totalBytes)) {
         store.runMaintenance(isPinned);
       }
     } finally {

@@ -71,6 +71,16 @@ public interface CopyStore extends ClientAccess, ReplicaChecks, ReplicaRepairs, 
     return false;
   }
 
+  /** Returns whether {@link #runMaintenance} has yet to delete files that a repack replaced. */
+  default boolean hasReplacedFiles() {
+    return false;
+  }
+
+  /** Returns the version of the latest repack, or 0 while {@link #hasReplacedFiles}. */
+  default long getRepackedVersion() {
+    return 0;
+  }
+
   /**
    * Releases memory and file descriptors without flushing. No other call is in progress, except
    * reads that {@link #keepsReadsAfterClose} allows, and reads whose response is about to throw.

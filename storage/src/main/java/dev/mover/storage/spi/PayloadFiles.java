@@ -3,6 +3,7 @@ package dev.mover.storage.spi;
 import dev.mover.protocol.Payload;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 
 /** The immutable files that changes refer to. They are on the same file system as the replicas. */
 public interface PayloadFiles extends TemporaryStorage {
@@ -15,4 +16,10 @@ public interface PayloadFiles extends TemporaryStorage {
 
   /** Returns a payload's file. To keep it after {@link CopyStore#apply} returns, hard-link it. */
   Path getPath(Payload payload);
+
+  /**
+   * Copies {@code payloads} to a majority now, so that the commit of their write need not wait for
+   * it.
+   */
+  default void replicateEarly(List<Payload> payloads) throws IOException {}
 }

@@ -25,6 +25,11 @@ public interface PreparedWrite extends AutoCloseable {
   /** Returns false if the write stores no data, so that a full namespace accepts it. */
   boolean needsSpace();
 
+  /** Returns whether the write drops data that must also leave the log. */
+  default boolean erasesData() {
+    return false;
+  }
+
   @Override
   void close();
 }

@@ -257,8 +257,10 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
         change -> change.getPayloadsList().forEach(payload -> retainPayload(payload, index)));
     CommandResult result = records.apply(command);
     // After a restart, a tombstone rejects the entries of its copy, which the log still has.
-    if (command.hasPurge()) {
+    if (command.hasPurge() || changes.stream().anyMatch(Change::getErasesData)) {
       erasures.requestUrgentErasure();
+    } else if (command.hasRestage()) {
+      erasures.requestErasure(); // The restore that follows may carry a prune.
     }
     if (result.getRejection().isEmpty() && result.hasRecord()) {
       changeIndex.recordCopy(index, result.getRecord());

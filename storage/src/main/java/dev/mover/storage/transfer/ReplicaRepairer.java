@@ -96,11 +96,17 @@ public final class ReplicaRepairer {
     scheduledChecks.addAll(ids);
   }
 
-  /** Returns the replicas that a restart must check: the faulty ones, and those not yet checked. */
+  /**
+   * Returns the replicas that a restart must check: the faulty ones, those not yet checked, and
+   * those that must be open to finish a repack.
+   */
   public Set<CopyId> listSuspectReplicas() {
     // A check records its fault before it leaves the queue.
     Set<CopyId> ids = new LinkedHashSet<>(scheduledChecks);
     replicas.getFaultyReplicas().forEach(replica -> ids.add(replica.getId()));
+    replicas.getOpenReplicas().stream()
+        .filter(Replica::hasReplacedFiles)
+        .forEach(replica -> ids.add(replica.getId()));
     return ids;
   }
 

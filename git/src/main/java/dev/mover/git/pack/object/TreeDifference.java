@@ -79,6 +79,17 @@ public final class TreeDifference {
     return hash;
   }
 
+  /**
+   * Returns a hash that sorts the entries by the end of their names, as git's delta search does.
+   */
+  public int computeNameHash() {
+    int hash = 0;
+    for (int index = entry.nameStart; index < entry.end - ID_BYTES - 1; index++) {
+      hash = (hash >>> 2) + (entry.tree[index] << 24);
+    }
+    return hash;
+  }
+
   /** Skips the entries in the common prefix of both remainders; returns whether any remain. */
   private boolean skipSharedEntries() throws CorruptObjectException {
     byte[] tree = entry.tree;

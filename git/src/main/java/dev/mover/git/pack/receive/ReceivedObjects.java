@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * The objects in a pushed pack and the objects that they link to.
  *
  * <p>Every link of <em>every</em> pushed object, reachable or not, must resolve to an object of the
- * expected type. Objects are never dropped, so by induction the presence of an object proves that
- * its whole history is present, and no check has to start from the existing refs.
+ * expected type. A prune keeps that, so by induction the presence of an object proves that its
+ * whole history is present, and no check has to start from the existing refs.
  */
 final class ReceivedObjects {
   static final int BYTES_PER_OBJECT = 80;

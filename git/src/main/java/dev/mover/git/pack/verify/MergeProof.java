@@ -1,9 +1,5 @@
 package dev.mover.git.pack.verify;
 
-import static org.eclipse.jgit.lib.Constants.OBJ_OFS_DELTA;
-import static org.eclipse.jgit.lib.Constants.OBJ_REF_DELTA;
-
-import dev.mover.git.pack.EntryHeader;
 import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.Pack;
 import dev.mover.git.pack.io.ByteCursor;
@@ -12,7 +8,6 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import org.eclipse.jgit.lib.ObjectId;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Proves, from the written bytes and without inflating them, that a merged pack holds every object
@@ -23,26 +18,9 @@ import org.jspecify.annotations.Nullable;
  * precedes its delta, so by induction over the offsets each entry decodes to the same object.
  */
 public final class MergeProof {
-  private record Encoding(int type, long sizeBytes, @Nullable ObjectId baseId, int checksum) {}
-
-  /** Separate cursors for each side keep both reads sequential. */
-  private static final class Reader {
-    final ByteCursor dataCursor = new ByteCursor();
-    final ByteCursor indexCursor = new ByteCursor();
-
-    Encoding readEncoding(Pack pack, Pack.ReverseIndex order, int rank) throws IOException {
-      EntryHeader header = EntryHeader.read(dataCursor, pack.getData(), order.getOffset(rank));
-      int checksum = dataCursor.computeChecksum(order.getOffset(rank + 1));
-      ObjectId baseId =
-          header.type() == OBJ_OFS_DELTA
-              ? pack.getId(order.getPosition(order.findRank(header.baseOffset())), indexCursor)
-              : header.baseId();
-      return new Encoding(header.type(), header.sizeBytes(), baseId, checksum);
-    }
-  }
-
-  private final Reader inputReader = new Reader();
-  private final Reader outputReader = new Reader();
+  // Separate cursors for each side keep both reads sequential.
+  private final EncodingReader inputReader = new EncodingReader();
+  private final EncodingReader outputReader = new EncodingReader();
   private final Pack output;
   private final Pack.ReverseIndex outputOrder;
   private final BitSet provenPositions = new BitSet();
@@ -78,18 +56,12 @@ public final class MergeProof {
       }
       if (!provenPositions.get(position)) {
         int outputRank = outputOrder.findRank(output.getOffset(position, outputReader.indexCursor));
-        Encoding written = outputReader.readEncoding(output, outputOrder, outputRank);
-        if (written.equals(toOffsetDelta(inputReader.readEncoding(input, order, rank)))) {
+        EncodingReader.Encoding written =
+            outputReader.readEncoding(output, outputOrder, outputRank);
+        if (written.equals(inputReader.readEncoding(input, order, rank).toOffsetDelta())) {
           provenPositions.set(position);
         }
       }
     }
-  }
-
-  /** An output may have only offset deltas, whose bases cannot form a cycle. */
-  private static Encoding toOffsetDelta(Encoding encoding) {
-    return encoding.type() == OBJ_REF_DELTA
-        ? new Encoding(OBJ_OFS_DELTA, encoding.sizeBytes(), encoding.baseId(), encoding.checksum())
-        : encoding;
   }
 }

@@ -1,0 +1,193 @@
+package dev.mover.gateway.api.resource;
+
+import dev.mover.directory.DirectoryClient;
+import dev.mover.directory.Topology;
+import dev.mover.gateway.api.client.AuditRecorder;
+import dev.mover.gateway.api.client.UpgradeCheck;
+import dev.mover.gateway.api.request.ApiRequest;
+import dev.mover.gateway.api.request.ApiRoute;
+import dev.mover.gateway.auth.Authorizer;
+import dev.mover.gateway.auth.Scope;
+import dev.mover.gateway.http.HttpError;
+import dev.mover.gateway.routing.Router;
+import dev.mover.git.proto.RepackOutcome;
+import dev.mover.git.proto.RepackRequest;
+import dev.mover.git.wire.GitRequests;
+import dev.mover.protocol.CopyLocation;
+import dev.mover.protocol.CopyState;
+import dev.mover.protocol.DirectoryQuery;
+import dev.mover.protocol.InspectRequest;
+import dev.mover.protocol.InspectResponse;
+import dev.mover.protocol.ReplicaReport;
+import dev.mover.protocol.ResourceKind;
+import dev.mover.protocol.ResourceRecord;
+import dev.mover.protocol.ResourceRoute;
+import dev.mover.protocol.Route;
+import dev.mover.protocol.directory.Resources;
+import dev.mover.protocol.namespace.Copies;
+import dev.mover.rpc.RpcException;
+import dev.mover.rpc.service.StorageMethods;
+import dev.mover.runtime.text.Durations;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** Repacks and prunes a repository, and reports which replicas have deleted the replaced packs. */
+public record RepackRoutes(
+    DirectoryClient directory,
+    Topology topology,
+    AuditRecorder audit,
+    Authorizer authorizer,
+    Router router) {
+  private static final Duration INSPECTION_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration MAX_AGE = Duration.ofDays(365_000);
+
+  /** {@code version} is what {@link #getStatus} takes. */
+  record RepackView(
+      String id,
+      String name,
+      long version,
+      long oldSizeBytes,
+      long newSizeBytes,
+      boolean keptLfsObjects) {}
+
+  /**
+   * {@code pendingReplicas} are those of the current copy, and {@code remainingCopies} all else.
+   */
+  record StatusView(
+      boolean complete, List<String> pendingReplicas, List<RemainingCopies.View> remainingCopies) {}
+
+  public List<ApiRoute> getRoutes() {
+    return List.of(
+        ApiRoute.forPost("/repositories/gc", this::repackRepository, "name", "pruneMillis")
+            .withResourceScope(Scope.ADMIN),
+        ApiRoute.forGet("/repositories/gc", this::getStatus, "id", "version", "remainingCopies"));
+  }
+
+  private RepackView repackRepository(ApiRequest request) throws IOException {
+    RepackRequest.Builder repack = RepackRequest.newBuilder();
+    if (request.parameters().hasField("pruneMillis")) {
+      repack
+          .getPruneBuilder()
+          .setMinAgeMillis(request.parameters().getLong("pruneMillis", 0, MAX_AGE.toMillis()))
+          .setTimeMillis(System.currentTimeMillis());
+    }
+    UpgradeCheck.checkAllNodesUpgraded(topology, "a repack");
+    return authorizer.callByName(
+        request.claims(),
+        ResourceKind.REPOSITORY,
+        request.parameters().getString("name"),
+        repository ->
+            audit.runRecorded(
+                request,
+                repack.hasPrune()
+                    ? AuditRecorder.createEvent(
+                        "repository.prune",
+                        repository.getName(),
+                        Durations.format(Duration.ofMillis(repack.getPrune().getMinAgeMillis())))
+                    : AuditRecorder.createEvent("repository.gc", repository.getName(), ""),
+                repository.getRoute().getNamespace(),
+                AuditRecorder.Durability.REQUIRED,
+                () -> commitRepack(repository, repack.build())));
+  }
+
+  private RepackView commitRepack(ResourceRoute repository, RepackRequest repack)
+      throws IOException {
+    RepackOutcome outcome =
+        RepackOutcome.parseFrom(
+            router.writeWithAllowance(repository, GitRequests.encodeRepack(repack), Duration.ZERO));
+    if (!outcome.getRejection().isEmpty()) {
+      throw HttpError.refused(outcome.getRejection());
+    }
+    return new RepackView(
+        repository.getId(),
+        repository.getName(),
+        outcome.getRequiredVersion(),
+        outcome.getOldSizeBytes(),
+        outcome.getNewSizeBytes(),
+        outcome.getHasLfsObjects());
+  }
+
+  private StatusView getStatus(ApiRequest request) throws IOException {
+    String id = request.parameters().getString("id");
+    long version = request.parameters().getLong("version", 0, Long.MAX_VALUE);
+    boolean listsCopies = request.parameters().getBooleanOrDefault("remainingCopies", false);
+    ResourceRecord resource =
+        directory
+            .query(
+                DirectoryQuery.newBuilder()
+                    .setResourceIds(DirectoryQuery.Ids.newBuilder().addIds(id))
+                    .build())
+            .getResourcesList()
+            .stream()
+            .filter(Resources::isLive)
+            .findAny()
+            .orElseThrow(() -> HttpError.notFound("no repository has the id " + id));
+    InspectResponse current = inspectCopy(id, resource.getRoute());
+    List<String> pendingReplicas =
+        Copies.isCurrent(current.getRecord())
+            ? describeReplicas(current, report -> report.getRepackedVersion() < version)
+            : List.of("the destination of a cutover");
+    List<RemainingCopies.View> remaining = new ArrayList<>();
+    if (listsCopies) {
+      for (CopyLocation copy : resource.getCopiesList()) {
+        if (!copy.getRoute().equals(resource.getRoute())) {
+          describeOtherCopy(id, copy.getRoute(), version).ifPresent(remaining::add);
+        }
+      }
+      remaining.addAll(RemainingCopies.listSavedData(topology, id));
+    }
+    return new StatusView(pendingReplicas.isEmpty(), pendingReplicas, remaining);
+  }
+
+  /** Returns empty if no replica of the copy has a pack from before {@code version}. */
+  private Optional<RemainingCopies.View> describeOtherCopy(String id, Route route, long version) {
+    String state = "UNKNOWN";
+    String detail;
+    try {
+      InspectResponse copy = inspectCopy(id, route);
+      state = copy.getRecord().getState().name();
+      boolean isStaging = copy.getRecord().getState() == CopyState.STAGING;
+      // An incomplete restore reports its replica as missing.
+      detail =
+          String.join(
+              ", ",
+              describeReplicas(
+                  copy,
+                  report ->
+                      report.getRepackedVersion() < version
+                          && (isStaging
+                              || report.getCondition() != ReplicaReport.Condition.MISSING)));
+    } catch (RpcException e) {
+      detail = String.valueOf(e.getMessage());
+    }
+    return detail.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new RemainingCopies.View(route.getNamespace(), route.getEpoch(), state, detail));
+  }
+
+  private static List<String> describeReplicas(
+      InspectResponse copy, Predicate<ReplicaReport> condition) {
+    return copy.getReportsList().stream()
+        .filter(condition)
+        .map(
+            report ->
+                report.getCondition() == ReplicaReport.Condition.INTACT
+                    ? report.getNodeId()
+                    : "%s (%s)".formatted(report.getNodeId(), report.getCondition()))
+        .toList();
+  }
+
+  private InspectResponse inspectCopy(String id, Route route) throws RpcException {
+    return topology
+        .getClient(route.getNamespace())
+        .call(
+            StorageMethods.INSPECT,
+            InspectRequest.newBuilder().setCopy(Copies.createId(id, route.getEpoch())).build(),
+            INSPECTION_TIMEOUT);
+  }
+}

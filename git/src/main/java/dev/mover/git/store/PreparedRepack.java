@@ -1,0 +1,217 @@
+package dev.mover.git.store;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import dev.mover.git.pack.Pack;
+import dev.mover.git.proto.PackRecord;
+import dev.mover.git.proto.Repack;
+import dev.mover.git.proto.RepackOutcome;
+import dev.mover.git.proto.RepackRequest;
+import dev.mover.git.proto.RepositoryChange;
+import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.ImportCondition;
+import dev.mover.protocol.Payload;
+import dev.mover.protocol.namespace.PruneRules;
+import dev.mover.runtime.RandomIds;
+import dev.mover.runtime.memory.MemoryAccount;
+import dev.mover.storage.spi.PayloadFiles;
+import dev.mover.storage.spi.PreparedWrite;
+import dev.mover.storage.spi.ProgressListener;
+import dev.mover.storage.spi.RetryableException;
+import dev.mover.storage.spi.WriteDecision;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.Semaphore;
+
+/**
+ * New packs for a whole repository, as payloads. Like a move, it handles the bulk while writes run,
+ * then what they have added, and the last remainder with the {@link RepackGate} closed. That stays
+ * closed until {@link #close}. See journal/garbage-collection.md.
+ */
+final class PreparedRepack implements PreparedWrite {
+  /** A search takes up to half of the working memory. */
+  private static final Semaphore SEARCH_PERMITS = new Semaphore(1, /* fair= */ true);
+
+  private static final int MAX_OPEN_ROUND_COUNT = 6;
+  private static final Duration SHORT_ROUND_DURATION = Duration.ofMillis(200);
+  private static final int MAX_OVERHEAD_BYTES = 64;
+
+  private final AppliedState applied;
+  private final RepackGate gate;
+  private final PayloadFiles files;
+  private final Repack.Builder repack = Repack.newBuilder();
+  private final List<Payload> payloads = new ArrayList<>();
+  private final List<Pack> packs = new ArrayList<>();
+  private long examinedVersion = -1;
+  private int featureLevel = FeatureLevel.MINIMUM;
+
+  /** False if the new pack would drop nothing and be no smaller. */
+  private boolean replacesPacks = true;
+
+  private PreparedRepack(AppliedState applied, RepackGate gate, PayloadFiles files) {
+    this.applied = applied;
+    this.gate = gate;
+    this.files = files;
+  }
+
+  static PreparedRepack prepare(
+      RepackRequest request,
+      AppliedState applied,
+      RepackGate gate,
+      MemoryAccount account,
+      PayloadFiles files,
+      ProgressListener listener)
+      throws IOException {
+    PreparedRepack prepared = new PreparedRepack(applied, gate, files);
+    gate.beginRepack(listener);
+    try (ProgressTicker ticker = new ProgressTicker(listener)) {
+      prepared.writePacks(
+          new RepackBuilder(prepared.selectKeptEntries(request), account, ticker), ticker);
+      return prepared;
+    } catch (IOException | RuntimeException e) {
+      prepared.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public void setContext(int groupFeatureLevel, ImportCondition importCondition) {
+    featureLevel = groupFeatureLevel;
+  }
+
+  @Override
+  public int getMaxBodyBytes() {
+    return repack.build().getSerializedSize() + MAX_OVERHEAD_BYTES;
+  }
+
+  @Override
+  public List<Payload> getPayloads() {
+    return List.copyOf(payloads);
+  }
+
+  @Override
+  public boolean needsSpace() {
+    return true;
+  }
+
+  @Override
+  public boolean erasesData() {
+    return repack.hasKeptReflogPosition();
+  }
+
+  @Override
+  public void close() {
+    gate.endRepack();
+  }
+
+  /** No change is applied meanwhile, and no other write is decided against the same version. */
+  WriteDecision decide() throws RetryableException {
+    RepositoryState state = applied.getState();
+    RepackOutcome.Builder outcome = RepackOutcome.newBuilder();
+    if (featureLevel < FeatureLevel.RELEASE_0_4) {
+      outcome.setRejection(RepositoryWrite.UPGRADE_REASON);
+      return new WriteDecision(ByteString.EMPTY, outcome.build().toByteString());
+    }
+    outcome
+        .setOldSizeBytes(state.getPackBytes())
+        .setHasLfsObjects(!state.refState().lfsIndex().toBytes().isEmpty());
+    if (!replacesPacks) {
+      outcome
+          .setNewSizeBytes(state.getPackBytes())
+          .setRequiredVersion(state.repacks().getRepackVersion());
+      return new WriteDecision(ByteString.EMPTY, outcome.build().toByteString());
+    }
+    if (!PruneRules.mayCommitRepack(examinedVersion, applied.getContentVersion())) {
+      throw new RetryableException("the repository changed at the end of the repack");
+    }
+    outcome
+        .setRequiredVersion(state.versionedDigest().version() + 1)
+        .setNewSizeBytes(packs.stream().mapToLong(Pack::getSizeBytes).sum());
+    return new WriteDecision(
+        RepositoryWrite.encodeBody(RepositoryChange.newBuilder().setRepack(repack)),
+        outcome.build().toByteString());
+  }
+
+  private OptionalLong selectKeptEntries(RepackRequest request) throws IOException {
+    if (!request.hasPrune()) {
+      return OptionalLong.empty();
+    }
+    try (AppliedState.View view = applied.openView()) {
+      repack.setKeptReflogPosition(
+          ReflogRoots.findKeptPosition(
+              view.openReflog(), request.getPrune(), System.currentTimeMillis()));
+      return OptionalLong.of(repack.getKeptReflogPosition());
+    }
+  }
+
+  private void writePacks(RepackBuilder builder, ProgressListener listener) throws IOException {
+    while (!Uninterruptibles.tryAcquireUninterruptibly(SEARCH_PERMITS, SHORT_ROUND_DURATION)) {
+      listener.reportProgress();
+    }
+    try {
+      writeRemainder(builder);
+    } finally {
+      SEARCH_PERMITS.release();
+    }
+    if (!replacesPacks) {
+      return;
+    }
+    if (erasesData()) {
+      gate.awaitEarlierWrites(listener);
+    }
+    for (int round = 0; round < MAX_OPEN_ROUND_COUNT; round++) {
+      Stopwatch duration = Stopwatch.createStarted();
+      writeRemainder(builder);
+      if (duration.elapsed().compareTo(SHORT_ROUND_DURATION) < 0) {
+        break;
+      }
+    }
+    gate.closeGate(() -> applied.getState().versionedDigest().version(), listener);
+    writeRemainder(builder);
+  }
+
+  /** Adds a pack with the objects that the current state needs and the earlier packs lack. */
+  private void writeRemainder(RepackBuilder builder) throws IOException {
+    if (PruneRules.mayCommitRepack(examinedVersion, applied.getContentVersion())) {
+      return;
+    }
+    PackPaths paths =
+        new PackPaths(
+            RandomIds.generateId(), files.allocateTemporaryPath(), files.allocateTemporaryPath());
+    try (AppliedState.View view = applied.openView()) {
+      RepositoryState state = view.state();
+      PackRecord record =
+          builder.writePack(state, List.of(), packs, paths, files::chargeSpace).orElse(null);
+      if (examinedVersion < 0 && !erasesData()) {
+        replacesPacks =
+            record != null && paths.openPack(record).getSizeBytes() < state.getPackBytes();
+      }
+      if (record != null && replacesPacks) {
+        addPack(record, paths);
+      }
+      examinedVersion = state.versionedDigest().version();
+    } finally {
+      paths.deleteFiles();
+    }
+  }
+
+  private void addPack(PackRecord record, PackPaths temporaryPaths) throws IOException {
+    Payload data = files.addPayload(temporaryPaths.data());
+    Payload index = files.addPayload(temporaryPaths.index());
+    Collections.addAll(payloads, data, index);
+    repack
+        .addPacksBuilder()
+        .setRecord(record)
+        .setDataPayload(data.getId())
+        .setIndexPayload(index.getId());
+    StoredPack pack =
+        new PackPaths(record.getId(), files.getPath(data), files.getPath(index)).openPack(record);
+    packs.addAll(StoredPack.openVerifiedPacks(List.of(pack)));
+    files.replicateEarly(List.of(data, index));
+  }
+}

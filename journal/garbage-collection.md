@@ -1,0 +1,53 @@
+# Repacking and pruning
+
+## Problem
+
+Merges concatenate packs. They search for no delta and keep a whole object for every 50 versions, so a replica that had received git/git in 24,652 pushes was 1.5 times the size of git's.
+No object could be removed, not even a secret. Push validation relies on that: it takes the presence of an object as proof of its whole history, and it runs before the lock.
+
+## What the log holds
+
+| Option | Assessment |
+|---|---|
+| The intent, and each member repacks alone | Three times the CPU time. Until all have finished, a leader would accept a push that links to what another member has dropped. Not built |
+| A barrier entry that no merge crosses, and a second entry that replaces what precedes it | The first design. Flushes, snapshots, restores, repairs and abandoned barriers would each need a case. Not built |
+| The ids to drop | Each member rewrites its own packs while it applies the entry, which stalls the repository for a time that grows with its size. Not built |
+| **All packs of the next version** | Chosen. It is an ordinary write with payloads, so replays, fencing, redo and moves need no new case, and afterwards all members have the same packs |
+
+The price is that the packs must be complete at one exact version, while pushes continue. The leader therefore works like a move: a bulk pack, which it replicates at once, then a pack for what has arrived since,
+and the last remainder while it refuses to decide other writes. Their gateways hold them. Refusing at the decision, not at arrival, means that a slow upload cannot keep that gate closed.
+
+## The races
+
+`PruneRules` has three conditions. Removing any one fails both `PruneSimulation` and the tests of the real store.
+
+| Race | Rule |
+|---|---|
+| A write after the leader's last look | The repack is decided only if no content has changed since. The gate makes that likely, and safety does not rest on it |
+| A push that was validated before a prune and is decided after it | It is validated again. Recording each push's links would spare that, at a cost to every push |
+| A repair from an old copy or a lagging member | A rebase repeats the prune, and a reconstruction ignores that member |
+
+A prune leaves the digest unchanged, so only the version tells `Seal` that a destination lacks it. That suffices, as for any payload.
+
+A push that needs garbage would be refused by its second validation. So the prune waits, after its bulk pack, for every write that has begun. One that is still at its client or gateway cannot be seen;
+`--prune` with a duration longer than any push covers it, because the ref that it builds on was advertised within that time.
+
+"Young" is a position in the reflog, not a time for each entry: all entries after the oldest young one are kept, and an entry is old only by the clocks of both the gateway and the leader. `0s` reads no clock.
+
+## Checks
+
+The leader proves each new entry, by its bytes if it was copied and by its hash otherwise. It then checks that a repack has every id, or walks a prune in file order, which shares no traversal with the selection.
+Each member keeps the replaced packs, invisible to readers, until it has read the new ones back and walked them. If that fails, it reports damage and keeps them. Putting them back in service would let it, as a leader, accept links that the others lack.
+
+That check also compares the ref files, because a ref of another program may need a replaced pack. Stock git's duplicate packs and commit graphs are deleted with the replaced ones: they kept the secret, and would have failed `git fsck` and the next move.
+
+## The search
+
+JGit's `PackWriter` searches and writes. It takes sort keys only from an `ObjectWalk` and searches only trees and blobs, so a subclass feeds it the store's own selection, with every object disguised as a blob.
+Its own walk would refuse some trees that git and the store accept, and could not stop at the objects of an earlier pack.
+
+Deltas of a large push or an earlier repack are copied, and those of small pushes are searched anew. No record says which are which, but such a search writes all commits first,
+so the runs of commits in a merged pack mark its pushes. LFS objects are copied, and never dropped: only a scan of every small blob could prove one unreferenced, and its upload precedes its push.
+
+## Measurements
+

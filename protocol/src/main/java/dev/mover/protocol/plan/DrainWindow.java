@@ -72,7 +72,8 @@ final class DrainWindow {
   void setDestinationCount(int destinationCount) {
     minBaseNanos =
         Math.max(
-            MIN_BASE_DURATION.toNanos(), destinationCount * BASE_DURATION_PER_DESTINATION.toNanos());
+            MIN_BASE_DURATION.toNanos(),
+            destinationCount * BASE_DURATION_PER_DESTINATION.toNanos());
   }
 
   /**

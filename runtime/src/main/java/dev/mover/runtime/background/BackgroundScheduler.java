@@ -68,8 +68,10 @@ public final class BackgroundScheduler {
 
   private static final ThreadLocal<@Nullable RunningWork> RUNNING_WORK = new ThreadLocal<>();
 
-  private final DiskDelay readDelay = new DiskDelay(KernelCounters.createStolenTimeCounter(), System.nanoTime());
-  private final DiskDelay writeDelay = new DiskDelay(KernelCounters.createStolenTimeCounter(), System.nanoTime());
+  private final DiskDelay readDelay =
+      new DiskDelay(KernelCounters.createStolenTimeCounter(), System.nanoTime());
+  private final DiskDelay writeDelay =
+      new DiskDelay(KernelCounters.createStolenTimeCounter(), System.nanoTime());
   private final RunQueueDelay runQueueDelay =
       new RunQueueDelay(KernelCounters.createHostTimeCounter());
   private final LinkDelay linkDelay = new LinkDelay(runQueueDelay::getRecentSeconds);

@@ -12,7 +12,6 @@ import java.util.OptionalLong;
 final class DiskDelay implements DelaySignal {
   private static final double TARGET_SECONDS = 0.0015;
 
-
   /** A request waits about this long for a processor that its hypervisor has descheduled. */
   private static final double STOLEN_WAIT_SECONDS = 0.04;
 

@@ -83,11 +83,7 @@ public final class LinkDelay implements DelaySignal {
     long queueNanos = getQueueNanos();
     long growthNanos = Math.max(0, queueNanos - previousQueueNanos);
     previousQueueNanos = queueNanos;
-    return Optional.of(
-        new Delay(
-            queueNanos / 1e9,
-            computeTargetSeconds(),
-            growthNanos / 1e9));
+    return Optional.of(new Delay(queueNanos / 1e9, computeTargetSeconds(), growthNanos / 1e9));
   }
 
   private double computeTargetSeconds() {

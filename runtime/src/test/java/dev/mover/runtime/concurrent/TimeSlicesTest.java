@@ -3,15 +3,15 @@ package dev.mover.runtime.concurrent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.mover.runtime.background.BackgroundScheduler;
 import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
+import dev.mover.runtime.background.BackgroundScheduler;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.FutureTask;

@@ -123,7 +123,8 @@ public final class DelayProbes {
 
   /** Uses a platform thread: a stalled disk would block the carrier of a virtual one. */
   private static void probeWhileActive(
-      PacedQueue queue, Duration interval, BooleanSupplier mayHaveQueue, PeriodicTask.Action probe) throws Exception {
+      PacedQueue queue, Duration interval, BooleanSupplier mayHaveQueue, PeriodicTask.Action probe)
+      throws Exception {
     if (!queue.isActive()) {
       return;
     }

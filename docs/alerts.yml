@@ -54,16 +54,16 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "Namespace {{ $labels.namespace }} has fewer members than configured and accepts no placement"
-          runbook: docs/runbook.md#a-group-lacks-members
+          summary: "Namespace {{ $labels.namespace }} has fewer ready members than configured"
+          runbook: docs/runbook.md#a-node-is-down
 
       - alert: MoverDirectoryUnderReplicated
         expr: max(mover_directory_replicas) < max(mover_directory_configured_replicas)
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "The directory has fewer members than configured"
-          runbook: docs/runbook.md#a-group-lacks-members
+          summary: "The directory has fewer ready members than configured"
+          runbook: docs/runbook.md#a-node-is-down
 
       - alert: MoverNoCoordinator
         expr: max(mover_coordinators) == 0

@@ -1004,6 +1004,17 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/NodePage'}}}
         default: {$ref: '#/components/responses/Error'}
+  /nodes/{id}/forget:
+    post:
+      operationId: forgetNode
+      summary: Stop listing a former member's disk as unchecked
+      parameters:
+      - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Identifier'}}}
+        default: {$ref: '#/components/responses/Error'}
   /nodes/{id}/remove:
     post:
       operationId: removeNode
@@ -1438,6 +1449,7 @@ components:
         skippedNames: {type: array, maxItems: 100, items: {type: string}}
         skippedNamespaces: {type: array, items: {type: string}}
         emptyNodes: {type: array, items: {type: string}}
+        uncheckedNodes: {type: array, items: {type: string}}
         emptyHosts: {type: array, items: {type: string}}
         drains: {type: array, items: {$ref: '#/components/schemas/Drain'}}
     DrainChange:
@@ -1532,6 +1544,12 @@ components:
         saved: {type: array, items: {$ref: '#/components/schemas/UnexplainedPath'}}
         errors: {type: array, items: {type: string}}
         placementViolations: {type: array, maxItems: 10000, items: {$ref: '#/components/schemas/PlacementViolation'}}
+        uncheckedDisks:
+          type: array
+          items:
+            type: object
+            required: [node, address, namespace]
+            properties: {node: {type: string}, address: {type: string}, namespace: {type: string}}
         zoneViolations: {type: array, items: {$ref: '#/components/schemas/ZoneViolation'}}
         underReplicated:
           description: Only in an audit
@@ -1588,6 +1606,11 @@ components:
         freeBytes: {type: integer, format: int64}
         capacityBytes: {type: integer, format: int64}
         writesPerSecond: {type: number}
+        replacement:
+          oneOf:
+          - {type: object, required: [node, spare], properties: {node: {type: string}, spare: {type: string}}}
+          - {type: 'null'}
+        uncheckedNodes: {type: array, items: {type: string}}
         labels: {type: object, additionalProperties: {type: string}}
         violations: {type: array, maxItems: 100, description: Only after a change, items: {$ref: '#/components/schemas/PlacementViolation'}}
         members: {type: array, items: {$ref: '#/components/schemas/Node'}}

@@ -83,6 +83,7 @@ class DeploymentTest {
       host-3.example.com", "port": 7102 | host-2.example.com", "port": 7103 | a replica of namespace ns-2
       "ns-2", | "ns-2", "labels": {"zone": "a"}, | a replica of namespace ns-2 in zone a
       "ns-2", | "ns-2", "labels": {"zone": ""}, | 'zone' must be
+      "ns-2", | "ns-2", "spare": true, | a spare needs role storage
       host-1.example.com | ../host | must be a DNS name
       , "nbdPort": 10809 | '' | is required for role gateway
       oldCopyRetention | retention | unknown setting

@@ -36,6 +36,7 @@ public final class CoordinatorNode implements Closeable {
   private final DrainReclaimer reclaimer;
   private final SweepService sweeps;
   private final LeaderBalancer leaders;
+  private final MemberReplacer replacer;
   private final ReachabilityProbe reachability;
   private final List<PeriodicTask> tasks = new ArrayList<>();
 
@@ -57,6 +58,7 @@ public final class CoordinatorNode implements Closeable {
             moves,
             new ForkDispatcher(cluster, settings.get(Settings.DRAIN_STALL_TIMEOUT)),
             reclaimer);
+    replacer = new MemberReplacer(config.id(), cluster, client, settings);
     leaders =
         new LeaderBalancer(config.id(), cluster, settings.get(Settings.LEADERS_STABILITY_PERIOD));
     sweeps =
@@ -135,6 +137,9 @@ public final class CoordinatorNode implements Closeable {
     if (settings.get(Settings.LEADERS_STABILITY_PERIOD).isPositive()) {
       tasks.add(
           PeriodicTask.start("balance-leaders", LeaderBalancer.ROUND_INTERVAL, leaders::runRound));
+    }
+    if (settings.get(Settings.REPAIR_REPLACE_AFTER).isPositive()) {
+      tasks.add(PeriodicTask.start("replace-members", MemberReplacer.ROUND_INTERVAL, MemberReplacer.ROUND_INTERVAL, replacer::runRound));
     }
     startSchedule("sweep", Settings.SWEEP_INTERVAL, sweeps::sweepIfDue);
     startSchedule(

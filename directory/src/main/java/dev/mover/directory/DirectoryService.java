@@ -1,5 +1,7 @@
 package dev.mover.directory;
 
+import dev.mover.protocol.directory.Namespaces;
+
 import com.google.protobuf.Int64Value;
 import com.google.protobuf.StringValue;
 import dev.mover.protocol.ChangePosition;
@@ -361,6 +363,10 @@ final class DirectoryService implements Closeable {
         .addAllNamespaces(namespaces)
         .addAllCoordinators(heartbeats.listNodes(NodeRole.COORDINATOR))
         .addAllGateways(gateways)
+        .addAllSpares(
+            heartbeats.listNodes(SpareNode.HEARTBEAT_ROLE).stream()
+                .filter(spare -> namespaces.stream().noneMatch(status -> Namespaces.usesNode(status.getRecord(), spare.getNode().getNodeId())))
+                .toList())
         .addAllSilentGatewayIds(silentGatewayIds)
         .addAllDirectoryMembers(log.getStatus().members())
         .setDirectoryVoterCount(log.getStatus().voterCount())

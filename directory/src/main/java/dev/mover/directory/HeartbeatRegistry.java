@@ -62,8 +62,12 @@ final class HeartbeatRegistry {
 
   /** Returns the live nodes of {@code role} by node id. */
   List<NodeHeartbeat> listNodes(NodeRole role) {
+    return listNodes(role.toString());
+  }
+
+  List<NodeHeartbeat> listNodes(String role) {
     return heartbeats.asMap().values().stream()
-        .filter(heartbeat -> heartbeat.getRole().equals(role.toString()))
+        .filter(heartbeat -> heartbeat.getRole().equals(role))
         .sorted(Comparator.comparing(heartbeat -> heartbeat.getNode().getNodeId()))
         .toList();
   }

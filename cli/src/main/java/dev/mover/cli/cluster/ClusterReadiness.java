@@ -1,5 +1,9 @@
 package dev.mover.cli.cluster;
 
+import java.util.HashSet;
+
+import com.fasterxml.jackson.databind.JsonNode;
+
 import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.api.ApiException;
 import dev.mover.protocol.directory.Namespaces;
@@ -19,14 +23,37 @@ import java.util.stream.Collectors;
  */
 final class ClusterReadiness implements NodeSupervisor.StartCondition {
   private final List<ApiClient> gateways;
+  private final boolean hasSpares;
 
-  ClusterReadiness(List<URI> gatewayUrls, String adminToken, TlsTrust trust) {
+  ClusterReadiness(List<URI> gatewayUrls, String adminToken, TlsTrust trust, boolean hasSpares) {
+    this.hasSpares = hasSpares;
     this.gateways =
         gatewayUrls.stream().map(url -> new ApiClient(List.of(url), adminToken, trust)).toList();
   }
 
   @Override
   public Optional<String> findPendingReason(List<NodeStatus> statuses) throws IOException {
+    Set<String> replacedIds;
+    try {
+      replacedIds = hasSpares ? listFormerMemberIds(gateways.getFirst()) : Set.of();
+    } catch (IOException e) {
+      if (!ApiException.isTransient(e)) {
+        throw e;
+      }
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
+    return findPendingNode(statuses.stream().filter(status -> !replacedIds.contains(status.id())).toList());
+  }
+
+  static Set<String> listFormerMemberIds(ApiClient gateway) throws IOException {
+    List<JsonNode> namespaces = gateway.list("/namespaces", Map.of());
+    Set<String> ids = new HashSet<>();
+    namespaces.forEach(namespace -> namespace.path("uncheckedNodes").forEach(id -> ids.add(id.asText())));
+    namespaces.forEach(namespace -> namespace.path("members").findValuesAsText("id").forEach(ids::remove));
+    return ids;
+  }
+
+  private Optional<String> findPendingNode(List<NodeStatus> statuses) throws IOException {
     List<NodeStatus> pending =
         statuses.stream().filter(status -> status.state() != NodeStatus.State.READY).toList();
     Optional<String> pendingReason =

@@ -19,7 +19,7 @@ public record ClusterSpec(
     boolean tls) {
   public static final ClusterSpec DEFAULT = new ClusterSpec(3, 2, 2, 3, Settings.DEFAULTS);
 
-  private static final int MAX_COUNT = 200;
+  public static final int MAX_COUNT = 200;
 
   public ClusterSpec {
     validateCount("namespace", namespaceCount);

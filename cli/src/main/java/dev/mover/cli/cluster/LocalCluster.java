@@ -1,5 +1,8 @@
 package dev.mover.cli.cluster;
 
+import java.util.Set;
+import java.util.ArrayList;
+
 import dev.mover.cli.api.ApiClient;
 import dev.mover.gateway.auth.Tokens;
 import dev.mover.protocol.GroupStatus;
@@ -171,6 +174,7 @@ public final class LocalCluster {
   public List<String> getNamespaces() {
     return getNodes(NodeRole.STORAGE).stream()
         .map(node -> node.getConfig().namespace())
+        .filter(namespace -> !namespace.isEmpty())
         .distinct()
         .toList();
   }
@@ -206,6 +210,33 @@ public final class LocalCluster {
   /** Starts every stopped node and returns when the whole cluster is ready. */
   public void start() throws IOException {
     startUntilReady(getNodes());
+    removeReplacedNodes();
+  }
+
+  /** Creates, without starting them, the spares that are missing for {@code count} unassigned ones. */
+  public void addSpares(int count) throws IOException {
+    var _ =
+        addNodes(
+            () -> {
+              List<LocalNode> spares = new ArrayList<>();
+              long existingCount = getNodes().stream().filter(node -> node.getConfig().isUnassignedSpare()).count();
+              while (existingCount + spares.size() < count) {
+                spares.add(new NodeFactory(files, getSettings(), usesTls()).createSpare(getDirectoryAddresses()));
+              }
+              return spares;
+            });
+  }
+
+  /** A node that a spare has replaced never becomes ready again. */
+  private void removeReplacedNodes() throws IOException {
+    if (hasSpares()) {
+      Set<String> replacedIds = ClusterReadiness.listFormerMemberIds(connect());
+      removeNodes(getNodes().stream().filter(node -> replacedIds.contains(node.getId()) && !node.getConfig().isUnassignedSpare()).toList());
+    }
+  }
+
+  private boolean hasSpares() {
+    return getNodes().stream().anyMatch(node -> node.getConfig().spare());
   }
 
   /** Starts one node if it is stopped and returns when it listens. */
@@ -271,6 +302,7 @@ public final class LocalCluster {
 
   private LocalNode createJoiningNode(NodeRole role, String namespace, int maxNodeCount)
       throws IOException {
+    removeReplacedNodes();
     return addNodes(
             () -> {
               List<NodeConfig> members =
@@ -344,7 +376,7 @@ public final class LocalCluster {
   }
 
   private void startUntilReady(List<LocalNode> nodes) throws IOException {
-    startNodes(nodes, new ClusterReadiness(getGatewayUrls(), getAdminToken(), getTrust()));
+    startNodes(nodes, new ClusterReadiness(getGatewayUrls(), getAdminToken(), getTrust(), hasSpares()));
   }
 
   private void startNodes(List<LocalNode> nodes, NodeSupervisor.StartCondition condition)

@@ -1,5 +1,7 @@
 package dev.mover.cli.cluster;
 
+import dev.mover.runtime.config.SpareAssignment;
+
 import dev.mover.runtime.config.NodeConfig;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.file.JsonFiles;
@@ -43,8 +45,13 @@ public final class LocalNode {
     return config.id();
   }
 
+  /** Includes the assignment that a spare has stored by now. */
   public NodeConfig getConfig() {
-    return config;
+    try {
+      return config.spare() ? SpareAssignment.applyStored(config) : config;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public Path getConfigFile() {

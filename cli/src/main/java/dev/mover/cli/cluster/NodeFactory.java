@@ -68,6 +68,10 @@ final class NodeFactory {
         directoryAddresses);
   }
 
+  LocalNode createSpare(List<String> directoryAddresses) throws IOException {
+    return createNode(allocatePeers("spare", 1).getFirst(), NodeRole.STORAGE, "", List.of(), directoryAddresses);
+  }
+
   private static String getIdPrefix(NodeRole role, String namespace) {
     return role == NodeRole.STORAGE ? namespace + "-storage" : role.toString();
   }
@@ -97,6 +101,7 @@ final class NodeFactory {
     NodeConfig.Builder config =
         NodeConfig.builder(self.id(), role, ClusterFiles.getDataDirectory(directory))
             .setNamespace(namespace)
+            .setSpare(role == NodeRole.STORAGE && namespace.isEmpty())
             .setListenAddress(self.address())
             .setPeers(peers)
             .setDirectoryAddresses(directoryAddresses)

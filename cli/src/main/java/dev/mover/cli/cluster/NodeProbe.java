@@ -1,5 +1,8 @@
 package dev.mover.cli.cluster;
 
+import com.google.common.base.Strings;
+import dev.mover.directory.SpareNode;
+
 import com.google.protobuf.Empty;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.cluster.NodeStatus.State;
@@ -65,7 +68,7 @@ final class NodeProbe implements Closeable {
     return new NodeStatus(
         config.id(),
         config.role().toString(),
-        config.role() == NodeRole.STORAGE ? config.namespace() : null,
+        Strings.emptyToNull(config.namespace()),
         observation.state(),
         observation.leader(),
         pid,
@@ -77,6 +80,10 @@ final class NodeProbe implements Closeable {
 
   private Observation observeNode(NodeConfig config) {
     try {
+      if (config.isUnassignedSpare()) {
+        client.call(config.listenAddress(), SpareNode.PING, Empty.getDefaultInstance(), TIMEOUT);
+        return new Observation(State.READY, false);
+      }
       return switch (config.role()) {
         case GATEWAY -> new Observation(observeGateway(getHttpUrl(config)), false);
         case DIRECTORY, STORAGE -> {

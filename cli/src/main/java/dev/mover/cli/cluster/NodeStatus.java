@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The observed state of a local node.
  *
- * @param namespace null unless the role is storage
+ * @param namespace null for a spare that has none yet, and unless the role is storage
  * @param pid null if the node is stopped
  */
 public record NodeStatus(

@@ -65,6 +65,12 @@ final class ClusterCommands extends CommandSupport {
                   "Members of each namespace and of the directory (default 3). 1 has no redundancy.")
           @Nullable Integer replicaCount,
       @Option(
+              names = "--spares",
+              paramLabel = "N",
+              defaultValue = "0",
+              description = "Run this many unassigned spares, which replace dead storage nodes.")
+          int spareCount,
+      @Option(
               names = "--tls",
               description = "Require TLS on every listener. Clients trust DIR/tls/ca-cert.pem.")
           boolean tls,
@@ -74,6 +80,9 @@ final class ClusterCommands extends CommandSupport {
               description = "A setting for every node; see 'mover cluster settings'.")
           @Nullable Map<String, String> overrides)
       throws IOException {
+    if (spareCount < 0 || spareCount > ClusterSpec.MAX_COUNT) {
+      throw new UsageException("--spares must be from 0 to " + ClusterSpec.MAX_COUNT + ", but is " + spareCount);
+    }
     Path directory = getGlobalOptions().requireClusterDirectory();
     ClusterSpec spec =
         UsageException.parseArgument(
@@ -98,6 +107,9 @@ final class ClusterCommands extends CommandSupport {
           "--tls cannot change an existing plaintext cluster; omit the option to restart it");
     }
     updateSettings(cluster, spec.settings().getOverrides());
+    if (spareCount > 0) {
+ cluster.addSpares(spareCount);
+}
     cluster.start();
     printSummary(
         cluster,

@@ -94,7 +94,7 @@ record TopologyFile(
     }
     Multiset<String> groups = LinkedHashMultiset.create();
     for (TopologyNode node : listCurrentNodes()) {
-      if (TopologyNode.isReplicated(node.parseRole())) {
+      if (node.isMember()) {
         claimUnique(owners, "a replica of " + node.describeGroup() + " on " + node.host(), node);
         String zone = node.labels().get(Zones.LABEL_KEY);
         if (zone != null) {
@@ -126,6 +126,7 @@ record TopologyFile(
             .setAdvertisedAddress(node.toPeer().address())
             .setPeers(listPeers(node))
             .setLabels(node.labels())
+            .setSpare(node.isSpare())
             .setDirectoryAddresses(
                 listCurrentNodes().stream()
                     .filter(other -> other.parseRole() == NodeRole.DIRECTORY)
@@ -155,7 +156,7 @@ record TopologyFile(
 
   /** Returns the group's initial members, or for a replacement the members before it joins. */
   private List<NodeConfig.Peer> listPeers(TopologyNode node) {
-    if (!TopologyNode.isReplicated(node.parseRole())) {
+    if (!node.isMember()) {
       return List.of();
     }
     Stream<TopologyNode> candidates =

@@ -27,7 +27,8 @@ record TopologyNode(
     @Nullable Integer nbdPort,
     @Nullable String dataDirectory,
     @Nullable String replaces,
-    Map<String, String> labels) {
+    Map<String, String> labels,
+    @Nullable Boolean spare) {
   TopologyNode {
     checkArgument(id != null, "a node has no 'id'");
     NodeConfig.validateIdentifier("id", id);
@@ -39,8 +40,13 @@ record TopologyNode(
     NodeConfig.validateLabels("node %s: 'labels'".formatted(id), labels);
     NodeRole parsedRole = NodeRole.parse(role);
     host = Ascii.toLowerCase(Addresses.validateHost(host));
+    boolean isSpare = spare != null && spare;
     checkArgument(
-        (parsedRole == NodeRole.STORAGE) == (namespace != null),
+        !isSpare || (parsedRole == NodeRole.STORAGE && namespace == null && replaces == null),
+        "node %s: a spare needs role storage, and has neither 'namespace' nor 'replaces'",
+        id);
+    checkArgument(
+        isSpare || (parsedRole == NodeRole.STORAGE) == (namespace != null),
         "node %s: 'namespace' is required for role storage and invalid for other roles",
         id);
     if (namespace != null) {
@@ -70,6 +76,14 @@ record TopologyNode(
 
   static boolean isReplicated(NodeRole role) {
     return role == NodeRole.STORAGE || role == NodeRole.DIRECTORY;
+  }
+
+  boolean isSpare() {
+    return spare != null && spare;
+  }
+
+  boolean isMember() {
+    return isReplicated(parseRole()) && !isSpare();
   }
 
   NodeRole parseRole() {

@@ -1,5 +1,7 @@
 package dev.mover.cli.node;
 
+import dev.mover.directory.SpareNode;
+
 import com.google.common.io.Closer;
 import dev.mover.coordinator.CoordinatorNode;
 import dev.mover.directory.AuditQueue;
@@ -82,7 +84,12 @@ public final class RunningNode implements Closeable {
                         config.addressOverrides())));
         yield GatewayNode.start(config);
       }
-      case STORAGE -> startStorage(startTransport());
+      case STORAGE -> {
+        Transport transport = startTransport();
+        yield config.isUnassignedSpare()
+            ? new SpareNode(config, transport.server(), transport.client(), assigned -> new RunningNode(assigned).startAssigned(transport))
+            : startStorage(transport);
+      }
       case DIRECTORY -> {
         Transport transport = startTransport();
         startAuditQueue(transport);
@@ -119,6 +126,12 @@ public final class RunningNode implements Closeable {
             .startService(
                 transport.server(),
                 new DirectoryClient(transport.client(), config.directoryAddresses())));
+  }
+
+  /** Returns the components that a spare adds when it joins a namespace. */
+  private Closeable startAssigned(Transport transport) throws IOException {
+    components.register(startStorage(transport));
+    return components;
   }
 
   private Closeable startStorage(Transport transport) throws IOException {

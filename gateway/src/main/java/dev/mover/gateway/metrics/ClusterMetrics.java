@@ -82,7 +82,8 @@ public final class ClusterMetrics {
         cluster.getCoordinatorsCount());
     addGauge(
         "gateways", "Gateways with a recent heartbeat", Tags.empty(), cluster.getGatewaysCount());
-    addRedundancy("directory", Tags.empty(), Redundancy.ofDirectory(cluster));
+    addGauge("spares", "Unassigned spares with a recent heartbeat", Tags.empty(), cluster.getSparesCount());
+    addRedundancy("directory", Tags.empty(), Redundancy.ofReadyDirectoryMembers(cluster));
     for (NodeAddress member : cluster.getDirectoryMembersList()) {
       addFlag(
           "directory.member.ready",
@@ -108,7 +109,7 @@ public final class ClusterMetrics {
         "Resources routed to the namespace",
         tags,
         namespace.getResourceCount());
-    addRedundancy("namespace", tags, Redundancy.ofNamespace(status));
+    addRedundancy("namespace", tags, Redundancy.ofReadyMembers(status));
     addGauge("namespace.copies", "Copies, leftover ones included", tags, namespace.getCopyCount());
     addGauge(
         "namespace.free.bytes", "Free space of the fullest member", tags, status.getFreeBytes());
@@ -140,7 +141,7 @@ public final class ClusterMetrics {
 
   private void addRedundancy(String prefix, Tags tags, Redundancy redundancy) {
     addGauge(
-        prefix + ".replicas", "Voting members, running or not", tags, redundancy.replicaCount());
+        prefix + ".replicas", "Voting members that are ready", tags, redundancy.replicaCount());
     addGauge(
         prefix + ".configured.replicas",
         "The members that the group should have",

@@ -29,6 +29,9 @@ public final class DirectoryCommands {
           START_PLAN,
           SET_PLACEMENT_RULE,
           LABEL_NAMESPACE,
+          BEGIN_REPLACEMENT,
+          END_REPLACEMENT,
+          FORGET_NODE,
           BEGIN_RENAME,
           ROTATE_NAMES,
           RELIST_COPY,
@@ -75,6 +78,7 @@ public final class DirectoryCommands {
   /** Returns whether a member of version 0.3.0 would halt on {@code command}, or misapply it. */
   public static boolean needsUpgradedMembers(DirectoryCommand command) {
     return command.hasStartPlan()
+ || command.hasBeginReplacement() || command.hasEndReplacement() || command.hasForgetNode()
         || changesPlacementPolicy(command)
         || command.getUpdateDrain().hasWindow()
         || command.getUpdateDrain().getResetsRateBaseline();

@@ -27,7 +27,7 @@ import java.util.Optional;
  *
  * <p>The guards are in {@link ResourceTransitions}, {@link RenameTransitions}, {@link
  * MoveTransitions}, {@link DrainTransitions}, {@link NamespaceTransitions}, {@link
- * RemovalTransitions}, {@link RelistTransitions}, {@link PlacementTransitions} and {@link
+ * RemovalTransitions}, {@link RelistTransitions}, {@link PlacementTransitions}, {@link ReplacementTransitions} and {@link
  * IncarnationTransitions}. Each checks all of its guards before its first write, so a rejected
  * command changes no record.
  */
@@ -204,6 +204,9 @@ public final class DirectoryStateMachine {
       case SET_NAMESPACE_STATE -> namespaces.setState(command);
       case SET_PLACEMENT_RULE -> new PlacementTransitions(tables).setRule(command);
       case LABEL_NAMESPACE -> new PlacementTransitions(tables).labelNamespace(command);
+      case BEGIN_REPLACEMENT -> new ReplacementTransitions(tables).beginReplacement(command);
+      case END_REPLACEMENT -> new ReplacementTransitions(tables).endReplacement(command);
+      case FORGET_NODE -> new ReplacementTransitions(tables).forgetNode(command);
       case CONFIRM_DRAIN -> drains.confirmDrain(command.getConfirmDrain(), command.getTimeMillis());
       case BEGIN_REMOVAL -> removals.beginRemoval(command);
       case SUSPEND_NAMESPACE -> removals.suspendNamespace(command.getSuspendNamespace());

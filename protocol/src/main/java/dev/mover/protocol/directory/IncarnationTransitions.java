@@ -171,6 +171,7 @@ final class IncarnationTransitions {
             .setIncarnationId(report.getIncarnationId())
             .clearSuspensionId()
             .clearHistoryNumber()
+            .clearReplacement()
             .clearCondition();
       }
       case RECORDED -> {
@@ -179,6 +180,9 @@ final class IncarnationTransitions {
           namespace.setHistoryNumber(report.getHistoryNumber());
         }
         if (report.getMembershipIndex() > namespace.getMembershipIndex()) {
+          if (report.getRecordsFormerMembers()) {
+            ReplacementTransitions.recordFormerMembers(namespace, report.getMembersList());
+          }
           setMembers(namespace, report);
         }
         if (!report.getIncarnationId().isEmpty()) {

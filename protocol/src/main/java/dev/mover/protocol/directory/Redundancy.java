@@ -37,11 +37,25 @@ public record Redundancy(int replicaCount, int configuredReplicaCount) {
     return report.getReady() && !(report.getLearner() && report.getRepairBacklog() > 0);
   }
 
-  public static Redundancy ofDirectory(ClusterView cluster) {
+  private static Redundancy ofDirectory(ClusterView cluster) {
     return cluster.getDirectoryConfiguredReplicaCount() > 0
         ? new Redundancy(
             cluster.getDirectoryVoterCount(), cluster.getDirectoryConfiguredReplicaCount())
         : new Redundancy(cluster.getDirectoryMembersCount(), cluster.getDirectoryMembersCount());
+  }
+
+  /** Like {@link #ofNamespace}, for operators: a member that is down or catching up is left out. */
+  public static Redundancy ofReadyMembers(NamespaceStatus status) {
+    return ofNamespace(status).limitCount(status.getReportsList().stream().filter(Redundancy::isReadyMember).count());
+  }
+
+  public static Redundancy ofReadyDirectoryMembers(ClusterView cluster) {
+    return ofDirectory(cluster)
+        .limitCount(cluster.getDirectoryMembersList().stream().filter(member -> cluster.getReadyDirectoryMemberIdsList().contains(member.getNodeId())).count());
+  }
+
+  private Redundancy limitCount(long readyCount) {
+    return new Redundancy((int) Math.min(replicaCount, readyCount), configuredReplicaCount);
   }
 
   /** Returns whether the group has its configured size, as placement and reclaim require. */

@@ -1,5 +1,8 @@
 package dev.mover.protocol.plan;
 
+import java.util.stream.Collectors;
+import dev.mover.protocol.NodeAddress;
+
 import dev.mover.protocol.DrainFailure;
 import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.LiveDrain;
@@ -55,10 +58,17 @@ public record DrainObservation(
         && contents.findObstacle().isEmpty()) {
       return createEmptyStatus(
           name
-              + " is empty, safe to switch off. Remove it while its nodes still run, which erases their logs",
+              + " is empty, safe to switch off. Remove it while its nodes still run, which erases their logs" + describeUncheckedDisks(source.get()),
           "mover namespace remove " + name);
     }
     return describeRemainder(source.get());
+  }
+
+  private static String describeUncheckedDisks(NamespaceRecord source) {
+    return source.getUncheckedNodesCount() == 0
+        ? ""
+        : ". The disks of its former members were not checked, and may hold data: "
+            + source.getUncheckedNodesList().stream().map(NodeAddress::getNodeId).collect(Collectors.joining(", "));
   }
 
   private static DrainStatus createEmptyStatus(String summary, @Nullable String nextCommand) {

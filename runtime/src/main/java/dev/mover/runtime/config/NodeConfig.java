@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param tlsDirectory the certificates for all listeners and connections; null for plaintext
  * @param addressOverrides advertised address to the address to dial instead, for NAT and proxies
  * @param labels the members of a group need different values of {@code zone}
+ * @param spare storage only: the node gets its namespace and peers from a {@link SpareAssignment}
  */
 public record NodeConfig(
     String id,
@@ -47,6 +48,7 @@ public record NodeConfig(
     @Nullable TlsDirectory tlsDirectory,
     Map<String, String> addressOverrides,
     Map<String, String> labels,
+    boolean spare,
     Settings settings) {
 
   /** An initial member of a replication group and its advertised address. */
@@ -59,7 +61,8 @@ public record NodeConfig(
 
   public NodeConfig {
     validateIdentifier("id", id);
-    if (role == NodeRole.STORAGE) {
+    checkArgument(!spare || role == NodeRole.STORAGE, "spare is not valid for role %s", role);
+    if (role == NodeRole.STORAGE && !(spare && namespace.isEmpty())) {
       validateIdentifier("namespace", namespace);
     } else {
       checkArgument(namespace.isEmpty(), "namespace is not valid for role %s", role);
@@ -85,6 +88,10 @@ public record NodeConfig(
         peers);
   }
 
+  public boolean isUnassignedSpare() {
+    return spare && namespace.isEmpty();
+  }
+
   /** Rejects node ids and namespace names that are unsafe in paths and URLs. */
   public static void validateIdentifier(String field, String value) {
     checkArgument(
@@ -104,7 +111,7 @@ public record NodeConfig(
 
   /** Reads a JSON configuration. Relative paths are resolved against the directory of the file. */
   public static NodeConfig load(Path file) throws IOException {
-    return NodeConfigFile.read(file);
+    return SpareAssignment.applyStored(NodeConfigFile.read(file));
   }
 
   /** Validates no other field, so it also reads a file whose settings this version refuses. */
@@ -146,6 +153,7 @@ public record NodeConfig(
         .setTlsDirectory(tlsDirectory)
         .setAddressOverrides(addressOverrides)
         .setLabels(labels)
+        .setSpare(spare)
         .setSettings(settings);
   }
 
@@ -166,6 +174,7 @@ public record NodeConfig(
     private @Nullable TlsDirectory tlsDirectory;
     private Map<String, String> addressOverrides = Map.of();
     private Map<String, String> labels = Map.of();
+    private boolean spare;
     private Settings settings = Settings.DEFAULTS;
 
     private Builder(String id, NodeRole role, Path dataDirectory) {
@@ -234,6 +243,11 @@ public record NodeConfig(
       return this;
     }
 
+    public Builder setSpare(boolean spare) {
+      this.spare = spare;
+      return this;
+    }
+
     public Builder setSettings(Settings settings) {
       this.settings = settings;
       return this;
@@ -256,7 +270,8 @@ public record NodeConfig(
           tlsDirectory,
           addressOverrides,
           labels,
-          settings);
+ spare,
+settings);
     }
   }
 }

@@ -29,6 +29,7 @@ record NodeConfigFile(
     @Nullable String tlsDirectory,
     @Nullable Map<String, String> addressOverrides,
     @Nullable Map<String, String> labels,
+    @Nullable Boolean spare,
     @Nullable Map<String, String> settings) {
 
   static NodeConfig read(Path file) throws IOException {
@@ -66,6 +67,7 @@ record NodeConfigFile(
                     .toString(),
             new TreeMap<>(config.addressOverrides()),
             new TreeMap<>(config.labels()),
+            config.spare() ? true : null,
             config.settings().getOverrides()));
   }
 
@@ -90,6 +92,7 @@ record NodeConfigFile(
                 : new TlsDirectory(baseDirectory.resolve(tlsDirectory).normalize()))
         .setAddressOverrides(addressOverrides == null ? Map.of() : addressOverrides)
         .setLabels(labels == null ? Map.of() : labels)
+        .setSpare(spare != null && spare)
         .setSettings(settings == null ? Settings.DEFAULTS : Settings.parse(settings))
         .build();
   }

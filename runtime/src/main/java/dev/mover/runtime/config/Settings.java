@@ -156,6 +156,10 @@ public final class Settings {
           SettingParsers::parsePositiveDuration,
           "Time an NBD request waits for an unavailable namespace before it fails with EIO.");
 
+  public static final Setting<Duration> REPAIR_REPLACE_AFTER =
+      define("repair.replaceAfter", "30m", Durations::parse, "Time after which a dead storage node is replaced with a spare; 0s disables that.");
+  public static final Setting<Integer> REPAIR_MAX_REPLACEMENTS =
+      define("repair.maxReplacements", "2", SettingParsers::parsePositiveInteger, "Replacements with spares in progress in the whole cluster.");
   public static final Setting<Duration> GATEWAY_WARMUP_TIMEOUT =
       define(
           "gateway.warmupTimeout",

@@ -1,6 +1,12 @@
 package dev.mover.gateway.api.client;
 
 import com.google.common.base.Ascii;
+import java.util.List;
+import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.NamespaceRecord;
+import dev.mover.protocol.DirectoryQuery;
+import java.util.ArrayList;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
@@ -82,6 +88,17 @@ public final class DirectoryCalls {
     if (!namespace.isEmpty() && topology.getMembers(namespace).isEmpty()) {
       throw HttpError.notFound("namespace '" + namespace + "' does not exist");
     }
+  }
+
+  /** Returns the namespaces, removed ones included, that have former members. */
+  public static List<NamespaceRecord> listUncheckedNamespaces(DirectoryClient directory, ClusterView cluster) throws IOException {
+    List<NamespaceRecord> namespaces = new ArrayList<>();
+    if (cluster.getDirectoryFeatureLevel() >= FeatureLevel.RELEASE_0_4) {
+      directory.forEachPage(
+          DirectoryQuery.newBuilder().setTable(DirectoryQuery.Table.UNCHECKED_NODES).build(),
+          page -> namespaces.addAll(page.getNamespacesList()));
+    }
+    return namespaces;
   }
 
   public static HttpError createNotFound(String name) {

@@ -1,5 +1,8 @@
 package dev.mover.gateway.api.cluster;
 
+import dev.mover.protocol.NodeAddress;
+import org.jspecify.annotations.Nullable;
+
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
 import dev.mover.gateway.api.client.Coordinators;
@@ -33,7 +36,12 @@ public final class NamespaceRoutes {
       long capacityBytes,
       double writesPerSecond,
       Map<String, String> labels,
+      @Nullable ReplacementView replacement,
+      List<String> uncheckedNodes,
       List<NodeView> members) {
+    record ReplacementView(String node, String spare) {}
+
+
     static NamespaceView from(NamespaceStatus status) {
       NamespaceRecord namespace = status.getRecord();
       String state =
@@ -42,7 +50,7 @@ public final class NamespaceRoutes {
               : namespace.getCondition() == NamespaceRecord.Condition.NORMAL
                   ? namespace.getState().name()
                   : namespace.getCondition().name();
-      Redundancy redundancy = Redundancy.ofNamespace(status);
+      Redundancy redundancy = Redundancy.ofReadyMembers(status);
       return new NamespaceView(
           namespace.getName(),
           state,
@@ -56,6 +64,10 @@ public final class NamespaceRoutes {
           status.getCapacityBytes(),
           status.getWritesPerSecond(),
           PlacementRoutes.parseLabels(namespace.getLabelsList()),
+          namespace.hasReplacement()
+              ? new ReplacementView(namespace.getReplacement().getOldNodeId(), namespace.getReplacement().getSpare().getNodeId())
+              : null,
+          namespace.getUncheckedNodesList().stream().map(NodeAddress::getNodeId).toList(),
           NodeView.listMembers(status));
     }
   }

@@ -1,5 +1,8 @@
 package dev.mover.gateway.api.cluster;
 
+import dev.mover.directory.SpareNode;
+import dev.mover.protocol.directory.Namespaces;
+
 import com.google.common.base.Ascii;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
@@ -95,6 +98,7 @@ public final class NodeRoutes {
             request -> addNode(request, directory.getGroupClient()),
             "newNodeId",
             "newAddress"),
+        ApiRoute.forPost("/nodes/{id}/forget", this::forgetNode),
         ApiRoute.forPost("/nodes/{id}/remove", this::removeNode),
         ApiRoute.forPost("/nodes/{id}/replace", this::replaceNode, "newNodeId", "newAddress"),
         ApiRoute.forPost("/nodes/{id}/force-recover", this::forceRecovery, "acceptDataLoss"));
@@ -114,6 +118,10 @@ public final class NodeRoutes {
   private NodeView probeNode(NodeView node) {
     Empty request = Empty.getDefaultInstance();
     try {
+      if (node.role().equals(NodeRole.STORAGE.toString()) && node.namespace() == null) {
+        client.call(node.address(), SpareNode.PING, request, PROBE_TIMEOUT);
+        return node;
+      }
       return switch (NodeRole.valueOf(Ascii.toUpperCase(node.role()))) {
         case GATEWAY -> node; // It has no internal port.
         case COORDINATOR -> {
@@ -140,6 +148,7 @@ public final class NodeRoutes {
     }
     RemoveMemberRequest removal = RemoveMemberRequest.newBuilder().setNodeId(nodeId).build();
     GroupClient group = findMember(nodeId).group();
+    abandonReplacement(request);
     recordKeptReplicas(request, group);
     audit.runRecorded(
         request,
@@ -148,6 +157,24 @@ public final class NodeRoutes {
         () -> group.call(GroupMethods.REMOVE_MEMBER, removal, CALL_TIMEOUT));
     awaitRegistration(nodeId, false);
     return Map.of("id", nodeId);
+  }
+
+  /** A coordinator would otherwise add the spare again. */
+  private void abandonReplacement(ApiRequest request) throws IOException {
+    for (NamespaceStatus status : topology.getNamespaces()) {
+      if (status.getRecord().getReplacement().getSpare().getNodeId().equals(request.pathVariable())) {
+        DirectoryCommand.Builder command = request.createCommand();
+        command.getEndReplacementBuilder().setNamespace(status.getRecord().getName()).setSpareId(request.pathVariable()).setOutcome("abandoned by `node remove`");
+        DirectoryCalls.executeOrThrow(directory, command);
+      }
+    }
+  }
+
+  private Map<String, String> forgetNode(ApiRequest request) throws IOException {
+    DirectoryCommand.Builder command = request.createCommand();
+    command.getForgetNodeBuilder().setNodeId(request.pathVariable());
+    DirectoryCalls.executeOrThrow(directory, command);
+    return Map.of("id", request.pathVariable());
   }
 
   /**
@@ -244,9 +271,7 @@ public final class NodeRoutes {
     NodeAddress newNode = parseNewNode(request.parameters());
     GroupClient group = findGroup(nodeId, newNode);
     checkZone(
-        namespace ->
-            namespace.getMembersList().stream()
-                .anyMatch(member -> member.getNodeId().equals(nodeId)),
+        namespace -> Namespaces.hasMember(namespace, nodeId),
         nodeId,
         newNode);
     recordKeptReplicas(request, group);

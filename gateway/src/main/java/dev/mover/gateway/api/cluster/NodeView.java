@@ -15,7 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The JSON form of a node, from the heartbeats that the directory's leader has received. */
+/** The JSON form of a node, from the heartbeats that the directory's leader has received. A storage node without a namespace is a spare. */
 public record NodeView(
     String id,
     String role,
@@ -72,6 +72,9 @@ public record NodeView(
               0));
     }
     cluster.getNamespacesList().forEach(namespace -> nodes.addAll(listMembers(namespace)));
+    for (NodeHeartbeat spare : cluster.getSparesList()) {
+      nodes.add(fromHeartbeat(spare.toBuilder().setRole(NodeRole.STORAGE.toString()).build()));
+    }
     cluster.getCoordinatorsList().forEach(heartbeat -> nodes.add(fromHeartbeat(heartbeat)));
     cluster.getGatewaysList().forEach(heartbeat -> nodes.add(fromHeartbeat(heartbeat)));
     nodes.replaceAll(node -> node.withBuild(cluster.getBuildsMap().get(node.id())));

@@ -1,5 +1,7 @@
 package dev.mover.gateway.api.drain;
 
+import dev.mover.protocol.ClusterView;
+
 import com.google.common.base.Splitter;
 import dev.mover.directory.ClusterWorkReader;
 import dev.mover.directory.DirectoryClient;
@@ -113,7 +115,9 @@ public final class DrainRoutes {
   }
 
   private PlanStatusView describePlan(List<DrainRecord> drains) throws IOException {
-    return PlanStatusView.from(inspector.describeDrains(drains), topology.refreshCompleteView());
+    List<DrainView> views = inspector.describeDrains(drains);
+    ClusterView cluster = topology.refreshCompleteView();
+    return PlanStatusView.from(views, cluster, DirectoryCalls.listUncheckedNamespaces(directory, cluster));
   }
 
   private DrainView updateDrain(ApiRequest request, UpdateDrain.Action action) throws IOException {

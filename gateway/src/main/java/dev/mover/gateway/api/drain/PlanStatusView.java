@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
  * @param safeToSwitchOff every one of the namespaces is EMPTY
  * @param emptyNodes the members of the EMPTY namespaces
  * @param emptyHosts the hosts that run only such nodes, and so can be switched off
+ * @param uncheckedNodes the former members, whose disks may still hold data
  */
 record PlanStatusView(
     DrainRecord.State state,
@@ -34,6 +35,7 @@ record PlanStatusView(
     boolean safeToSwitchOff,
     List<String> emptyNodes,
     List<String> emptyHosts,
+    List<String> uncheckedNodes,
     List<DrainView> drains) {
   private static final List<DrainRecord.State> STATE_PRECEDENCE =
       List.of(
@@ -43,7 +45,7 @@ record PlanStatusView(
           DrainRecord.State.CANCELLED,
           DrainRecord.State.COMPLETED);
 
-  static PlanStatusView from(List<DrainView> drains, ClusterView cluster) {
+  static PlanStatusView from(List<DrainView> drains, ClusterView cluster, List<NamespaceRecord> withUncheckedNodes) {
     Set<String> emptyNames =
         drains.stream()
             .filter(drain -> drain.status().safeToSwitchOff())
@@ -52,6 +54,14 @@ record PlanStatusView(
     List<NodeAddress> emptyNodes = new ArrayList<>();
     List<NodeAddress> otherNodes = new ArrayList<>(cluster.getDirectoryMembersList());
     cluster.getCoordinatorsList().forEach(heartbeat -> otherNodes.add(heartbeat.getNode()));
+    cluster.getSparesList().forEach(heartbeat -> otherNodes.add(heartbeat.getNode()));
+    List<String> uncheckedNodes = new ArrayList<>();
+    for (NamespaceRecord namespace : withUncheckedNodes) {
+      otherNodes.addAll(namespace.getUncheckedNodesList());
+      if (drains.stream().anyMatch(drain -> drain.namespace().equals(namespace.getName()))) {
+        namespace.getUncheckedNodesList().forEach(node -> uncheckedNodes.add(node.getNodeId()));
+      }
+    }
     cluster.getGatewaysList().forEach(heartbeat -> otherNodes.add(heartbeat.getNode()));
     for (NamespaceStatus status : cluster.getNamespacesList()) {
       NamespaceRecord namespace = status.getRecord();
@@ -73,6 +83,7 @@ record PlanStatusView(
         !drains.isEmpty() && emptyNames.size() == drains.size(),
         emptyNodes.stream().map(NodeAddress::getNodeId).toList(),
         List.copyOf(Sets.difference(listHosts(emptyNodes), listHosts(otherNodes))),
+ uncheckedNodes,
         drains);
   }
 

@@ -1,5 +1,7 @@
 package dev.mover.gateway.api.sweep;
 
+import dev.mover.protocol.NamespaceRecord;
+
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.mover.gateway.api.cluster.PlacementAudit;
 import dev.mover.protocol.ClusterView;
@@ -20,7 +22,10 @@ record AuditView(
     @JsonUnwrapped SweepView sweep,
     List<GroupView> underReplicated,
     List<PlacementAudit.Violation> placementViolations,
-    List<ZoneView> zoneViolations) {
+    List<ZoneView> zoneViolations, List<DiskView> uncheckedDisks) {
+  /** The disk of a former member. */
+  record DiskView(String node, String address, String namespace) {}
+
   record ZoneView(String namespace, String detail) {}
 
   /** {@code namespace} is null for the directory. */
@@ -28,19 +33,23 @@ record AuditView(
       String role, @Nullable String namespace, int replicaCount, int configuredReplicaCount) {}
 
   static AuditView from(
-      SweepView sweep, ClusterView cluster, List<PlacementAudit.Violation> violations) {
+      SweepView sweep, ClusterView cluster, List<PlacementAudit.Violation> violations, List<NamespaceRecord> withUncheckedNodes) {
     List<ZoneView> zones = new ArrayList<>();
     List<GroupView> groups = new ArrayList<>();
-    describeShortage(NodeRole.DIRECTORY, null, Redundancy.ofDirectory(cluster))
+    describeShortage(NodeRole.DIRECTORY, null, Redundancy.ofReadyDirectoryMembers(cluster))
         .ifPresent(groups::add);
     for (NamespaceStatus status : cluster.getNamespacesList()) {
       describeShortage(
-              NodeRole.STORAGE, status.getRecord().getName(), Redundancy.ofNamespace(status))
+              NodeRole.STORAGE, status.getRecord().getName(), Redundancy.ofReadyMembers(status))
           .ifPresent(groups::add);
       Zones.listConflicts(status.getReportsList())
           .forEach(detail -> zones.add(new ZoneView(status.getRecord().getName(), detail)));
     }
-    return new AuditView(sweep, groups, violations, zones);
+    List<DiskView> disks = new ArrayList<>();
+    for (NamespaceRecord namespace : withUncheckedNodes) {
+      namespace.getUncheckedNodesList().forEach(node -> disks.add(new DiskView(node.getNodeId(), node.getAddress(), namespace.getName())));
+    }
+    return new AuditView(sweep, groups, violations, zones, disks);
   }
 
   private static Optional<GroupView> describeShortage(

@@ -1,5 +1,7 @@
 package dev.mover.gateway.api.sweep;
 
+import dev.mover.gateway.api.client.DirectoryCalls;
+
 import dev.mover.directory.DirectoryClient;
 import dev.mover.gateway.api.client.AuditRecorder;
 import dev.mover.gateway.api.client.AuditRecorder.Durability;
@@ -68,7 +70,7 @@ public final class SweepRoutes {
     return AuditView.from(
         sweep,
         cluster,
-        new PlacementAudit(directory, cluster, MAX_VIOLATION_COUNT).listViolations());
+        new PlacementAudit(directory, cluster, MAX_VIOLATION_COUNT).listViolations(), DirectoryCalls.listUncheckedNamespaces(directory, cluster));
   }
 
   private SweepView requestSweep(ApiRequest request) throws IOException {

@@ -963,6 +963,19 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/PlacementRule'}}}
         default: {$ref: '#/components/responses/Error'}
+  /namespaces/{namespace}/top:
+    get:
+      operationId: listTopResources
+      summary: List the busiest or the largest resources
+      parameters:
+      - {name: namespace, in: path, required: true, schema: {type: string}}
+      - {name: by, in: query, schema: {type: string, enum: [load, size]}}
+      - {name: limit, in: query, schema: {type: integer, format: int64}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/UsagePage'}}}
+        default: {$ref: '#/components/responses/Error'}
   /namespaces/{namespace}/remove:
     post:
       operationId: removeNamespace
@@ -1614,6 +1627,17 @@ components:
         labels: {type: object, additionalProperties: {type: string}}
         violations: {type: array, maxItems: 100, description: Only after a change, items: {$ref: '#/components/schemas/PlacementViolation'}}
         members: {type: array, items: {$ref: '#/components/schemas/Node'}}
+    UsagePage:
+      type: object
+      required: [items, nextCursor]
+      properties:
+        items:
+          type: array
+          items:
+            type: object
+            required: [name, sizeBytes, requestsPerSecond]
+            properties: {name: {type: string}, sizeBytes: {type: integer, format: int64}, requestsPerSecond: {type: number}}
+        nextCursor: {oneOf: [{type: string}, {type: 'null'}]}
     PlacementRule:
       type: object
       required: [prefix]

@@ -26,6 +26,11 @@ export function createButton(label, action, attributes) {
   return createElement("button", { type: "button", "data-action": action, ...attributes }, label);
 }
 
+/** Returns the parts of a message from the API, with each span between backticks as code. */
+export function formatMessage(text) {
+  return text.split("`").map((part, index) => (index % 2 ? createElement("code", {}, part) : part));
+}
+
 export function createNote(text) {
   return createElement("p", { class: "note" }, text);
 }

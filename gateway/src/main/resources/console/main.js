@@ -1,9 +1,17 @@
 // The session, the operator's actions, and the warning about stale data.
 
 import { AuthenticationError, TOKEN_KEY, fetchJson, postJson } from "./api.js";
-import { createBadge, createNote, deferUpdatesDuringClicks, setContent } from "./dom.js";
+import {
+  createBadge,
+  createButton,
+  createNote,
+  deferUpdatesDuringClicks,
+  setContent,
+} from "./dom.js";
+import { renderEmptyHosts } from "./drain-views.js";
 import { formatDuration, formatTime } from "./format.js";
 import { pollers, resetState, state } from "./panels.js";
+import { renderTopResources } from "./resource-views.js";
 import { renderDiff } from "./views.js";
 
 const AGE_INTERVAL_MILLIS = 250;
@@ -56,10 +64,12 @@ function isDirectorySilent() {
 function describeStaleData(stalePollers, ageMillis) {
   const age = formatDuration(Math.max(1, Math.floor(ageMillis / 1000)) * 1000);
   const labels = stalePollers.map((poller) => poller.label).join(", ");
-  const cause = stalePollers.find((poller) => poller.error)?.error.message;
+  const isGatewaySilent = pollers.gateway.isStale();
+  // The browser's message for a lost connection names no cause.
+  const cause = !isGatewaySilent && stalePollers.find((poller) => poller.error)?.error.message;
   const diagnosis = isDirectorySilent()
     ? "The gateway answers, but the directory does not. Do not restart gateways."
-    : pollers.gateway.isStale() && !cause && "The gateway has not answered.";
+    : isGatewaySilent && "The gateway has not answered.";
   return [`No update for ${age} (${labels}); retrying.`, diagnosis, cause].filter(Boolean).join(" ");
 }
 
@@ -84,13 +94,19 @@ async function selectDetails(id, selection) {
   getElement(id).scrollIntoView({ block: "nearest" });
 }
 
+function showMessage(text) {
+  setContent("error", [text, " ", createButton("Dismiss", "dismiss")]);
+}
+
 async function sendDrainCommand(namespace, command, fields = {}) {
-  setContent("error", []);
+  const label = `'drain ${command} ${namespace}'`;
+  showMessage(`Waiting for the confirmation of ${label}…`);
   try {
     const path = `/drains/${encodeURIComponent(namespace)}/${command}`;
     await postJson(path, fields, AbortSignal.timeout(COMMAND_TIMEOUT_MILLIS));
+    setContent("error", []);
   } catch (error) {
-    setContent("error", `'drain ${command} ${namespace}' was not confirmed: ${error.message}`);
+    showMessage(`${label} was not confirmed: ${error.message}`);
   }
   if (hasToken()) {
     pollers.drains.startPolling();
@@ -112,6 +128,18 @@ function submitLimits(event) {
 
 /** The handlers of buttons by `data-action`. Each takes the button's dataset. */
 const ACTIONS = {
+  dismiss: () => setContent("error", []),
+  hosts: () =>
+    loadPanel("hosts", async (signal) =>
+      renderEmptyHosts(await fetchJson("/drain-plans", {}, signal)),
+    ),
+  // The order by size lists every copy, so this is not polled.
+  top: ({ namespace }) =>
+    loadPanel("top", async (signal) => {
+      const path = `/namespaces/${encodeURIComponent(namespace)}/top`;
+      const pages = await Promise.all(["load", "size"].map((by) => fetchJson(path, { by }, signal)));
+      return renderTopResources(namespace, ...pages);
+    }),
   pause: ({ namespace }) => sendDrainCommand(namespace, "pause"),
   resume: ({ namespace }) => sendDrainCommand(namespace, "resume"),
   cancel: ({ namespace }) =>

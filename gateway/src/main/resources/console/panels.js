@@ -9,6 +9,8 @@ import { Poller } from "./poller.js";
 import * as views from "./views.js";
 
 const MAX_SAMPLE_COUNT = 300;
+/** The counts of a slower response were read at an unknown time, so they yield no rate. */
+const MAX_SAMPLE_DELAY_MILLIS = 2000;
 const MOVE_LIMIT = 200;
 const SWEEP_LIMIT = 20;
 const SEARCH_LIMIT = 20;
@@ -48,8 +50,14 @@ function showHealth([nodes, namespaces]) {
   document.querySelector("main").hidden = false;
 }
 
-function showDrains(drains) {
-  state.drainSamples = appendSample(state.drainSamples, { drains });
+async function fetchDrains(signal) {
+  const startMillis = Date.now();
+  const drains = await fetchAllItems("/drains", {}, signal);
+  return { drains, isDelayed: Date.now() - startMillis > MAX_SAMPLE_DELAY_MILLIS };
+}
+
+function showDrains(sample) {
+  state.drainSamples = appendSample(state.drainSamples, sample);
   setContent("drains", renderDrains(state.drainSamples));
   setContent("throughput", views.renderThroughput(state.drainSamples));
 }
@@ -139,12 +147,7 @@ export const pollers = {
     () => {},
   ),
   health: new Poller("health", ["health", "namespaces"], fetchHealth, showHealth),
-  drains: new Poller(
-    "drains",
-    ["drains", "throughput"],
-    (signal) => fetchAllItems("/drains", {}, signal),
-    showDrains,
-  ),
+  drains: new Poller("drains", ["drains", "throughput"], fetchDrains, showDrains),
   latency: new Poller(
     "push latency",
     ["latency"],

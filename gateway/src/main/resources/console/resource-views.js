@@ -1,7 +1,7 @@
 // The results of a search, and one resource's copies and moves.
 
 import { createButton, createElement, createNote, createTable } from "./dom.js";
-import { formatCount } from "./format.js";
+import { formatCount, formatSize } from "./format.js";
 import { renderMoves, renderState } from "./views.js";
 
 /** `pages` has one page for each kind of resource, or none if nothing was typed. */
@@ -24,6 +24,24 @@ export function renderSearchResults(pages) {
   ];
 }
 
+export function renderTopResources(namespace, busiest, largest) {
+  const createList = (heading, { items }, emptyText) =>
+    createTable(
+      items,
+      {
+        [heading]: (resource) => resource.name,
+        "Requests/s": (resource) => resource.requestsPerSecond.toFixed(1),
+        Size: (resource) => formatSize(resource.sizeBytes),
+      },
+      emptyText,
+    );
+  return [
+    createElement("h3", {}, namespace),
+    createList("Busiest", busiest, "No resource is busy."),
+    createList("Largest", largest),
+  ];
+}
+
 export function renderResource({ resource, moves }) {
   const title = `${resource.name} is in ${resource.namespace}`;
   return [
@@ -32,7 +50,7 @@ export function renderResource({ resource, moves }) {
       "Copy in": (copy) => copy.namespace,
       Epoch: (copy) => copy.epoch,
       State: (copy) => renderState(copy.state),
-      Version: (copy) => formatCount(copy.version),
+      Version: (copy) => (copy.state === "UNKNOWN" ? "unknown" : formatCount(copy.version)),
     }),
     renderMoves(moves.toReversed()),
   ];

@@ -78,9 +78,9 @@ export function computeThroughput(samples, drain) {
   // Without a coordinator's report, the bytes of the active moves are missing.
   const first = recent.find((sample) => {
     const status = findDrain(sample, drain);
-    return status && !(status.activeCount > 0 && status.activeBytes === 0);
+    return status && !sample.isDelayed && !(status.activeCount > 0 && status.activeBytes === 0);
   });
-  if (!first || first === samples.at(-1)) {
+  if (!first || first === samples.at(-1) || samples.at(-1).isDelayed) {
     return null;
   }
   const earlierSamples = samples.slice(0, samples.indexOf(first) + 1);

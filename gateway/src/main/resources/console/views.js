@@ -1,7 +1,14 @@
 // Each function turns API objects into the content of one panel.
 
 import { createBar, createChart } from "./charts.js";
-import { createBadge, createButton, createElement, createNote, createTable } from "./dom.js";
+import {
+  createBadge,
+  createButton,
+  createElement,
+  createNote,
+  createTable,
+  formatMessage,
+} from "./dom.js";
 import {
   formatBandwidth,
   formatCount,
@@ -47,6 +54,7 @@ export function renderHealth(nodes) {
   const { directory = [], coordinator = [], gateway = [] } = Object.groupBy(nodes, getRole);
   const countReady = (members) => members.filter((node) => node.ready).length;
   const hasMajority = countReady(directory) * 2 > directory.length;
+  const spares = nodes.filter((node) => node.role === "storage" && node.namespace === null);
   const roles = [
     ["Directory", directory, !hasMajority && "No majority: creates and new moves wait"],
     [
@@ -55,6 +63,7 @@ export function renderHealth(nodes) {
       !countReady(coordinator) && "No coordinator is running: no move or sweep makes progress",
     ],
     ["Gateways", gateway],
+    ...(spares.length ? [["Spares", spares]] : []),
   ];
   return createTable(roles, {
     Role: ([label]) => label,
@@ -73,14 +82,17 @@ function getRole(node) {
 export function renderNamespaces(namespaces, nodes) {
   const nodesById = new Map(nodes.map((node) => [node.id, node]));
   const columns = {
-    Name: (namespace) => namespace.name,
+    Name: ({ name }) => createButton(name, "top", { "data-namespace": name }),
     State: ({ available, state }) =>
       renderState(available || state === "LOST" ? state : "UNAVAILABLE"),
     Resources: (namespace) => formatCount(namespace.resourceCount),
     Copies: (namespace) => formatCount(namespace.copyCount),
     "Writes/s": (namespace) => formatCount(namespace.writesPerSecond),
     Disk: renderDisk,
-    Replicas: ({ members }) => members.map((node) => renderMember(nodesById.get(node.id) ?? node)),
+    Replicas: ({ members, replacement }) => [
+      members.map((node) => renderMember(nodesById.get(node.id) ?? node)),
+      replacement ? createBadge(`${replacement.spare} replaces ${replacement.node}`, "warning") : [],
+    ],
   };
   return createTable(namespaces, columns, "No storage node has registered a namespace.");
 }
@@ -275,10 +287,10 @@ export function renderKeptCopies(sweep) {
       ? createNote(`Only ${shownCount} are shown; 'mover audit' has more.`)
       : [],
     sweep.errors.map(createNote),
-    createTable(copies, {
-      Name: (copy) => copy.name || copy.resourceId,
-      Namespace: (copy) => copy.namespace,
-      Reason: (copy) => copy.reason,
+    createTable([...Map.groupBy(copies, (copy) => `${copy.namespace} ${copy.reason}`).values()], {
+      Names: (group) => group.map((copy) => copy.name || copy.resourceId).join(", "),
+      Namespace: ([copy]) => copy.namespace,
+      Reason: ([copy]) => formatMessage(copy.reason),
     }),
     createTable(paths, { Node: (entry) => entry.node, "Unexplained path": (entry) => entry.path }),
     createTable(savedPaths, { Node: (entry) => entry.node, "Saved by a repair": (entry) => entry.path }),

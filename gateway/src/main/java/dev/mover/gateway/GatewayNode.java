@@ -1,5 +1,7 @@
 package dev.mover.gateway;
 
+import dev.mover.gateway.trace.SlowRequestLog;
+
 import com.google.common.io.Closer;
 import dev.mover.directory.DirectoryCache;
 import dev.mover.directory.DirectoryClient;
@@ -109,6 +111,7 @@ public final class GatewayNode implements Closeable {
     components.register(RevocationPoller.start(client, topology, cache));
     CachedDirectory catalog = new CachedDirectory(cache);
 
+    SlowRequestLog.PROCESS.setThreshold(settings.get(Settings.GATEWAY_SLOW_REQUEST_THRESHOLD));
     InstantSource clock = InstantSource.system();
     Tokens tokens = new Tokens(secret);
     Authenticator authenticator = new Authenticator(tokens, catalog, clock);

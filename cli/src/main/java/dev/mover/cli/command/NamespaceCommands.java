@@ -1,5 +1,7 @@
 package dev.mover.cli.command;
 
+import dev.mover.cli.Converters;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.mover.cli.CommandSupport;
 import dev.mover.cli.UsageException;
@@ -47,6 +49,25 @@ final class NamespaceCommands extends CommandSupport {
             "capacityBytes",
             "writesPerSecond",
             "labels");
+  }
+
+  enum Order {
+    LOAD,
+    SIZE
+  }
+
+  @Command(name = "top", description = "List the busiest or the largest resources of a namespace.")
+  void listTopResources(
+      @Parameters(paramLabel = "NS") String namespace,
+      @Option(names = "--by", paramLabel = "load|size", defaultValue = "load", description = "The order (default: load).") Order order,
+      @Option(names = "--limit", paramLabel = "N", defaultValue = "10", converter = Converters.CountConverter.class, description = "The number of resources (default 10).") int limit)
+      throws IOException {
+    getOutput()
+        .printList(
+            consumer -> connect().forEachItem(getPath(namespace) + "/top", Map.of("by", order, "limit", limit), consumer),
+            "name",
+            "requestsPerSecond",
+            "sizeBytes");
   }
 
   @Command(name = "label", description = "Set labels for placement rules. KEY= removes one.")

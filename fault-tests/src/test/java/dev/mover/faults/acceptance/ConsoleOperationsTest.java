@@ -1,5 +1,8 @@
 package dev.mover.faults.acceptance;
 
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -80,6 +83,52 @@ class ConsoleOperationsTest {
         .contains("The gateway answers, but the directory does not");
   }
 
+  @Test
+  void hangingRequestsNeitherHideAnOutageOfTheDirectoryNorDelayFeedback() {
+    cluster.runMover("drain", "start", "ns-1", "--max-bandwidth", "64KiB");
+    browser.waitForText("#drains [data-label='Limited by']", "The bandwidth limit");
+    searchResource();
+    cluster.killNodes(listNodes("role", "directory").subList(0, 2));
+
+    browser.waitForText("#stale", "The gateway answers, but the directory does not");
+    browser.clickWithMouse("[data-action=pause]");
+    browser.waitForText("#error", "Waiting for the confirmation of 'drain pause ns-1'");
+    browser.waitForText("#error", "was not confirmed");
+    assertThat(browser.getText("#stale")).doesNotContain("The gateway has not answered");
+    browser.clickWithMouse("[data-action=dismiss]");
+    Polling.waitUntil("the error is dismissed", () -> browser.getText("#error").isEmpty());
+
+    cluster.killNodes(listNodes("role", "gateway"));
+    browser.waitForText("#stale", "The gateway has not answered");
+  }
+
+  @Test
+  void planShowsWhatLimitsEachDrainUntilItsNodesAreEmpty() {
+    cluster.runMover("namespace", "add", "ns-3");
+    cluster.runMover("repo", "create", "acme/queued", "--namespace", "ns-2");
+    browser.waitForText("#namespaces", "ns-3");
+    browser.clickWithMouse("#namespaces button");
+    browser.waitForText("#top [data-label=Largest]", "acme/web");
+
+    cluster.runMover("drain", "start", "ns-1", "ns-2", "--window", formatClosedWindow());
+    browser.waitForText("#drains .plan", "0 of 2 namespaces are empty");
+    browser.waitForText("#drains .plan", "Its time window");
+    assertThat(browser.getText("#drains [data-label=ETA]")).endsWith("–");
+    assertNoHorizontalOverflow();
+
+    cluster.runMover("drain", "update", "ns-1", "ns-2", "--window", "00:00-24:00");
+    cluster.runMover("drain", "finish", "ns-1", "ns-2");
+    browser.waitForText("#drains .plan", "2 of 2 namespaces are empty");
+    browser.clickWithMouse("[data-action=hosts]");
+    browser.waitForText("#hosts", "ns-2-storage-3");
+    assertThat(browser.takeErrors()).isEmpty();
+  }
+
+  private static String formatClosedWindow() {
+    int hour = LocalTime.now(ZoneOffset.UTC).getHour();
+    return "%02d:00-%02d:00".formatted((hour + 3) % 24, (hour + 4) % 24);
+  }
+
   private void searchResource() {
     browser.typeText("#search", "ACME/w");
     browser.waitForText("#matches", "ns-1, moving");
@@ -148,7 +197,7 @@ class ConsoleOperationsTest {
     cluster.runMover("drain", "start", "ns-1", "--wait");
     browser.waitForText("#resource", "acme/web is in ns-2");
     assertThat(browser.getText("#resource")).contains("ABORTED");
-    browser.waitForText("#drains", "If it is gone for good, run `mover node remove " + memberId);
+    browser.waitForText("#drains", "If it is gone for good, run mover node remove " + memberId);
     assertThat(browser.getText("#drains")).contains("Next: mover node run");
     assertThat(browser.getText("#drains .summary"))
         .isEqualTo(cluster.runMover("drain", "show", "ns-1").get("summary").asText());

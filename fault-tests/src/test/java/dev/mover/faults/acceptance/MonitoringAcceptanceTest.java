@@ -92,7 +92,7 @@ class MonitoringAcceptanceTest extends ClusterTestBase {
 
   @Test
   void everyMetricInTheAlertsAndTheManualExists() throws IOException {
-    for (String file : List.of("../docs/alerts.yml", "../docs/monitoring.md")) {
+    for (String file : List.of("../docs/alerts.yml", "../docs/monitoring.md", "../deploy/grafana-dashboard.json")) {
       assertThat(findMetricNames(Files.readString(Path.of(file))))
           .isNotEmpty()
           .isSubsetOf(findMetricNames(scrapeMetrics(gateway)));
@@ -111,6 +111,20 @@ class MonitoringAcceptanceTest extends ClusterTestBase {
     assertThat(Files.readString(directory.resolve("cluster/nodes/gateway-1/node.log")))
         .contains("request_id=" + requestId)
         .doesNotContain(gateway.token());
+  }
+
+  @Test
+  void topListsTheBusiestAndTheLargestResource() {
+    gateway.postJson("/repositories", Map.of("name", "top/large", "namespace", "ns-2"));
+    gateway.postJson("/repositories", Map.of("name", "top/busy", "namespace", "ns-2"));
+    cloneRepository("top/large").pushCommit(4 << 20);
+    GitClient busy = cloneRepository("top/busy");
+    for (int index = 0; index < 20; index++) {
+      busy.pushCommit(100);
+    }
+
+    assertThat(gateway.getJson("/namespaces/ns-2/top").at("/items/0/name").asText()).isEqualTo("top/busy");
+    assertThat(cluster.runMover("namespace", "top", "ns-2", "--by", "size", "--limit", "1").findValuesAsText("name")).containsExactly("top/large");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.mover.gateway.api;
 
+import dev.mover.gateway.api.drain.NamespaceUsage;
+
 import dev.mover.directory.DirectoryCache;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
@@ -80,6 +82,7 @@ public record ApiRoutes(
             new NamespaceRoutes(directory, topology, coordinators).getRoutes(),
             new NodeRoutes(client, directory, recorder, topology, directoryAddresses).getRoutes(),
             new PlacementRoutes(directory, topology).getRoutes(),
+            new NamespaceUsage(topology).getRoutes(),
             new DirectoryRoutes(directory, cache).getRoutes(),
             new TokenRoutes(directory, cache, topology, tokens, clock).getRoutes())
         .flatMap(List::stream)

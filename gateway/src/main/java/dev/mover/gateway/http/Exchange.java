@@ -1,5 +1,10 @@
 package dev.mover.gateway.http;
 
+import dev.mover.gateway.trace.SlowRequestLog;
+import java.util.regex.Pattern;
+import dev.mover.gateway.trace.RequestTrace;
+import com.google.common.base.Strings;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
@@ -39,9 +44,13 @@ public final class Exchange {
     void checkToken() throws HttpError;
   }
 
+  private static final Pattern CLIENT_REQUEST_ID = Pattern.compile("[A-Za-z0-9._:-]{1,128}");
+
+  private final RequestTrace trace = new RequestTrace();
   private final Request request;
   private final Response response;
   private @Nullable String requestId;
+  private boolean hasReceivedBody;
   private @Nullable ByteString bufferedBody;
   private volatile @Nullable TokenCheck tokenCheck;
   private volatile Deadline holdDeadline = Deadline.NONE;
@@ -168,17 +177,57 @@ public final class Exchange {
    * #getRequestBodyLength}. Afterwards {@link #openRequestBody} returns the same bytes.
    */
   public CompletableFuture<ByteString> bufferRequestBody() {
-    return BodyCollector.collectBody(request)
-        .thenApply(
-            body -> {
-              try {
-                checkToken();
-              } catch (HttpError e) {
-                throw new CompletionException(e);
-              }
-              bufferedBody = body;
-              return body;
-            });
+    CompletableFuture<ByteString> result = new CompletableFuture<>();
+    var _ =
+        BodyCollector.collectBody(request)
+            .thenApply(
+                body -> {
+                  recordBodyEnd();
+                  try {
+                    checkToken();
+                  } catch (HttpError e) {
+                    throw new CompletionException(e);
+                  }
+                  bufferedBody = body;
+                  return body;
+                })
+            .whenComplete(
+                (body, failure) ->
+                    // The dependent stages run here, on whichever thread has received the last byte.
+                    trace.runInScope(() -> {
+                      if (failure == null) {
+                        result.complete(body);
+                      } else {
+                        result.completeExceptionally(failure);
+                      }
+                    }));
+    return result;
+  }
+
+  private void recordBodyEnd() {
+    if (!hasReceivedBody) {
+      hasReceivedBody = true;
+      trace.addTime(RequestTrace.Phase.RECEIVE, getElapsedNanos());
+    }
+  }
+
+  RequestTrace getTrace() {
+    return trace;
+  }
+
+  /** Call before the response begins, so that a slow request's client gets the id of its log line. */
+  void assignIdIfSlow() {
+    if (SlowRequestLog.PROCESS.isSlow(getElapsedNanos())) {
+      var _ = getRequestId();
+    }
+  }
+
+  /** Call once the response has ended. A long poll is slow by design. */
+  void logIfSlow() {
+    long elapsedNanos = getElapsedNanos();
+    if (SlowRequestLog.PROCESS.isSlow(elapsedNanos) && !Strings.nullToEmpty(request.getHttpURI().getQuery()).contains("waitMillis=")) {
+      SlowRequestLog.PROCESS.logRequest(describeForLog() + " status=" + response.getStatus(), trace, elapsedNanos);
+    }
   }
 
   /** Opens the decompressed request body. A truncated or corrupt body throws {@link HttpError}. */
@@ -204,11 +253,12 @@ public final class Exchange {
   }
 
   /**
-   * Assigns the id, and its response header, on first use, so a request that logs nothing has none.
+   * Assigns the id, and its response header, on first use, so a request that logs nothing has none. A well-formed id of the client is kept.
    */
   public String getRequestId() {
     if (requestId == null) {
-      requestId = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+      String clientId = Strings.nullToEmpty(getHeader("X-Request-Id"));
+      requestId = CLIENT_REQUEST_ID.matcher(clientId).matches() ? clientId : SlowRequestLog.generateRequestId();
       if (!response.isCommitted()) {
         setHeader("X-Request-Id", requestId);
       }
@@ -254,6 +304,7 @@ public final class Exchange {
 
   /** Sends the last bytes. If they are also the first, the response takes one system call. */
   public void finishResponse(byte[] content) throws IOException {
+    assignIdIfSlow();
     Content.Sink.write(response, true, ByteBuffer.wrap(content));
   }
 
@@ -287,6 +338,9 @@ public final class Exchange {
         byteCount = length == 0 ? 0 : in.read(target, offset, length);
       } catch (IOException | RuntimeException e) {
         throw createBodyError(e);
+      }
+      if (byteCount < 0) {
+        recordBodyEnd();
       }
       checkToken();
       return byteCount;

@@ -47,7 +47,8 @@ final class ServiceDispatcher extends Handler.Abstract {
         // The idle timeout applies to blocked reads and writes, not to a request that is held.
         request.addIdleTimeoutListener(timeout -> false);
         response.getHeaders().add(NO_STORE).add(NO_SNIFF);
-        startService(service, exchange, response, callback);
+        Request.addCompletionListener(request, _ -> exchange.logIfSlow());
+        exchange.getTrace().runInScope(() -> startService(service, exchange, response, callback));
         return true;
       }
     }
@@ -66,10 +67,11 @@ final class ServiceDispatcher extends Handler.Abstract {
         result.whenComplete(
             (body, failure) -> {
               if (failure == null && body.isPresent()) {
+                exchange.assignIdIfSlow();
                 response.write(true, body.get().asReadOnlyByteBuffer(), callback);
               } else {
                 Thread.startVirtualThread(
-                    () -> finishService(service, exchange, response, callback, failure));
+                    () -> exchange.getTrace().runInScope(() -> finishService(service, exchange, response, callback, failure)));
               }
             });
   }

@@ -1,5 +1,8 @@
 package dev.mover.gateway.routing;
 
+import dev.mover.gateway.trace.CallTrace;
+import dev.mover.gateway.trace.RequestTrace;
+
 import dev.mover.gateway.routing.AttemptSender.Answer;
 import dev.mover.gateway.routing.AttemptSender.Attempt;
 import dev.mover.gateway.routing.NamespaceLimiter.Permit;
@@ -40,6 +43,7 @@ final class RoutedRequest {
   private final String resourceId;
   private final boolean isWrite;
   private final HoldTimer timer;
+  private final CallTrace trace;
   private final ReplayProcedure procedure;
 
   private boolean needsStream;
@@ -66,11 +70,16 @@ final class RoutedRequest {
     this.isWrite = isWrite;
     this.procedure = new ReplayProcedure(knownVersion);
     this.timer = timer;
+    trace = new CallTrace(resourceId, isWrite);
   }
 
   /** Returns an answer with status OK. The caller closes it. */
   Answer sendUntilAnswered(AttemptSender sender) throws IOException {
-    return continueUntilAnswered(sender, null);
+    try {
+      return continueUntilAnswered(sender, null);
+    } finally {
+      trace.finishCall();
+    }
   }
 
   /**
@@ -92,6 +101,7 @@ final class RoutedRequest {
         first.whenComplete(
             (answer, failure) -> {
               if (failure == null && answer.isOk()) {
+                trace.finishCall();
                 result.complete(answer);
               } else {
                 continueOnThread(sender, first, result);
@@ -107,8 +117,11 @@ final class RoutedRequest {
     Thread.startVirtualThread(
         () -> {
           try {
-            result.complete(continueUntilAnswered(sender, first));
+            Answer answer = continueUntilAnswered(sender, first);
+            trace.finishCall();
+            result.complete(answer);
           } catch (IOException | RuntimeException e) {
+            trace.finishCall();
             result.completeExceptionally(e);
           }
         });
@@ -188,6 +201,7 @@ final class RoutedRequest {
 
   private CompletableFuture<Permit> requestPermit() {
     long epoch = procedure.getRoute().getEpoch();
+    trace.enterPhase(RequestTrace.Phase.QUEUE);
     return context
         .limitersByNamespace()
         .computeIfAbsent(procedure.getRoute().getNamespace(), _ -> new NamespaceLimiter())
@@ -229,6 +243,7 @@ final class RoutedRequest {
     String address = group.getLeaderAddress();
     long storageTimeMillis = System.currentTimeMillis() + clockOffsetMillis;
     attemptCount++;
+    trace.beginAttempt(namespace, address);
     hasIncompleteBody = false;
     long startNanos = System.nanoTime();
     LeaderWatch.Attempt watched = group.startAttempt(address);
@@ -319,6 +334,7 @@ final class RoutedRequest {
   }
 
   private void performAction(Action action) throws IOException {
+    trace.enterPhase(RequestTrace.Phase.HOLD);
     switch (action) {
       case Action.Replay _ -> {}
       case Action.Hold _ -> timer.waitBeforeRetry();

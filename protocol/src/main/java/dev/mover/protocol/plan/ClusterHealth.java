@@ -137,8 +137,8 @@ public final class ClusterHealth {
             : "run `mover node replace %s`".formatted(nodeId);
     return new Blocker(
         Kind.MEMBER_DOWN,
-        "node %s of %s is down or not ready, and old copies are kept until its files can be checked. If it is gone for good, %s. Otherwise start it (in a local cluster, with `mover cluster start-node %s`)"
-            .formatted(nodeId, namespace.getName(), alternative, nodeId),
+        "node %s of %s is down or not ready, and old copies are kept until its files can be checked. Start it (in a local cluster, with `mover cluster start-node %s`). If it is gone for good, %s"
+            .formatted(nodeId, namespace.getName(), nodeId, alternative),
         "mover node run --config NODE_CONFIG_FILE");
   }
 }

@@ -72,7 +72,16 @@ final class DrainBlockers {
   }
 
   private void addClusterBlockers() {
-    health.findOutage(name).ifPresent(this::addBlocker);
+    Optional<Blocker> outage = health.findOutage(name);
+    if (Namespaces.isVacated(source) && source.getCopyCount() == 0 && outage.filter(blocker -> blocker.kind() == Kind.NO_MAJORITY).isPresent()) {
+      addBlocker(
+          new Blocker(
+              Kind.NO_MAJORITY,
+              "every copy in %s is deleted, and only its removal remains. That checks its disks again and erases its logs, so start its nodes first".formatted(name),
+              "mover namespace remove " + name));
+      return;
+    }
+    outage.ifPresent(this::addBlocker);
     // Until the resources have left, a member that is down delays only the old copies.
     if (Namespaces.isVacated(source)) {
       health.findMissingReport(name).ifPresent(this::addBlocker);

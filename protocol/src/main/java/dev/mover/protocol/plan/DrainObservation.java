@@ -93,7 +93,8 @@ public record DrainObservation(
         moves.stream().filter(move -> move.getState() == MoveRecord.State.DIVERGED).count();
     long oldCopyCount = Math.max(0, source.getCopyCount() - resourceCount - divergedCount);
     List<String> parts = new ArrayList<>();
-    addCount(parts, resourceCount, "resource", "resources");
+    addCount(parts, source.getResourceCount(), "resource", "resources");
+    addCount(parts, source.getInboundMoveCount(), "arriving resource", "arriving resources");
     addCount(parts, oldCopyCount, "old copy", "old copies");
     addCount(parts, divergedCount, "diverged copy", "diverged copies");
     String contents =

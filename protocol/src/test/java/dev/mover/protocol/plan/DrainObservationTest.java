@@ -116,6 +116,13 @@ final class DrainObservationTest {
   }
 
   @Test
+  void stoppedNamespaceWithoutCopiesNeedsOnlyItsRemoval() {
+    source.clearReports().setAvailable(false).getRecordBuilder().setResourceCount(0).setCopyCount(0);
+    assertStatus(Verdict.BLOCKED, Kind.NO_MAJORITY);
+    assertThat(computeStatus().blockers().getFirst().reason()).contains("only its removal remains");
+  }
+
+  @Test
   void aDrainThatWaitsForItsPlanNeedsNoOperator() {
     source.getRecordBuilder().setResourceCount(1).setCopyCount(1);
     drain.setState(DrainRecord.State.RUNNING).setRemainingCount(1);

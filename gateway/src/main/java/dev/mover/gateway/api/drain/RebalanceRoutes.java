@@ -41,6 +41,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,8 +50,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Frees space in one namespace, or lowers its load, by starting a partial drain. */
 public final class RebalanceRoutes {
-  private static final int PAGE_SIZE = 1000;
-  private static final Duration PAGE_TIMEOUT = Duration.ofMinutes(1);
   private static final int LISTED_RESOURCE_COUNT = 100;
   private static final int NAMESPACE_CONCURRENCY = 16;
 
@@ -84,13 +83,13 @@ public final class RebalanceRoutes {
       List<Candidate> resources) {}
 
   private final DirectoryClient directory;
-  private final NamespaceLocator namespaces;
+  private final NamespaceUsage usage;
   private final DrainStarter starter;
   private final DrainInspector inspector;
 
   public RebalanceRoutes(DrainStarter starter, DrainInspector inspector) {
     this.directory = starter.directory();
-    this.namespaces = starter.topology();
+    this.usage = new NamespaceUsage(starter.topology());
     this.starter = starter;
     this.inspector = inspector;
   }
@@ -296,35 +295,22 @@ public final class RebalanceRoutes {
         name ->
             copiesByName.put(
                 name,
-                namespaces
-                    .getClient(name)
-                    .call(StorageMethods.LIST_BUSY_COPIES, Empty.getDefaultInstance(), PAGE_TIMEOUT)
-                    .getCopiesList()));
+                usage.listBusyCopies(name)));
     return copiesByName;
   }
 
   private Inventory readInventory(String namespace) throws IOException {
-    long outboundBytes = 0;
+    LongSummaryStatistics outbound = new LongSummaryStatistics();
     Map<String, Candidate> resources = new HashMap<>();
-    ListCopiesRequest.Builder request =
-        ListCopiesRequest.newBuilder().setLimit(PAGE_SIZE).setIncludeSizes(true);
-    ListCopiesResponse page;
-    do {
-      page =
-          namespaces
-              .getClient(namespace)
-              .call(StorageMethods.LIST_COPIES, request.build(), PAGE_TIMEOUT);
-      for (int index = 0; index < page.getRecordsCount(); index++) {
-        CopyRecord copy = page.getRecords(index);
-        request.setAfter(copy.getId());
-        if (Copies.isCurrent(copy) && copy.getPinEpoch() == 0) {
-          resources.put(
-              copy.getId().getResourceId(), Candidate.from(copy, page.getSizeBytes(index)));
-        } else if (copy.hasSuccessor() || copy.getPinEpoch() != 0) {
-          outboundBytes += page.getSizeBytes(index);
-        }
-      }
-    } while (page.getHasMore());
-    return new Inventory(resources, outboundBytes);
+    usage.forEachCopy(
+        namespace,
+        (copy, sizeBytes) -> {
+          if (Copies.isCurrent(copy) && copy.getPinEpoch() == 0) {
+            resources.put(copy.getId().getResourceId(), Candidate.from(copy, sizeBytes));
+          } else if (copy.hasSuccessor() || copy.getPinEpoch() != 0) {
+            outbound.accept(sizeBytes);
+          }
+        });
+    return new Inventory(resources, outbound.getSum());
   }
 }

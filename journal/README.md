@@ -27,6 +27,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [A drain's concurrency follows the duration of its moves](drain-window.md)
 - [What limits a drain at peak, and pacing it by client latency](drain-pacing.md)
 - [One status for the end of a drain](drain-status.md)
+- [Many drains as one plan](drain-plans.md)
+- [Placement rules](placement-rules.md)
 - [Bulk transfer](bulk-transfer.md)
 - [Bulk streams](bulk-streams.md)
 - [Slow members in a bulk copy](stragglers.md)
@@ -58,6 +60,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The cost of a push at a namespace's usual rate](push-cost.md)
 - [The replica count](replica-count.md)
 - [Balancing leaders](leader-balancing.md)
+- [Replacing dead members from spares](spares.md)
 - [Replacing a silent leader](fast-failover.md)
 - [The recovery barrier](recovery-barrier.md)
 - [The history number](history-number.md)
@@ -70,6 +73,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Directory and gateway
 
+- [The log of slow requests](slow-requests.md)
 - [The directory's state and the gateway's cache](directory-store.md)
 - [Rebuilding the directory](directory-backup.md)
 - [The request path](request-path.md)

@@ -139,7 +139,12 @@ public final class CoordinatorNode implements Closeable {
           PeriodicTask.start("balance-leaders", LeaderBalancer.ROUND_INTERVAL, leaders::runRound));
     }
     if (settings.get(Settings.REPAIR_REPLACE_AFTER).isPositive()) {
-      tasks.add(PeriodicTask.start("replace-members", MemberReplacer.ROUND_INTERVAL, MemberReplacer.ROUND_INTERVAL, replacer::runRound));
+      tasks.add(
+          PeriodicTask.start(
+              "replace-members",
+              MemberReplacer.ROUND_INTERVAL,
+              MemberReplacer.ROUND_INTERVAL,
+              replacer::runRound));
     }
     startSchedule("sweep", Settings.SWEEP_INTERVAL, sweeps::sweepIfDue);
     startSchedule(

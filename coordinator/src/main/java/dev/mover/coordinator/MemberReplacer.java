@@ -1,30 +1,30 @@
 package dev.mover.coordinator;
 
-import dev.mover.protocol.ReplaceMemberRequest;
-import org.slf4j.LoggerFactory;
-import dev.mover.rpc.service.GroupMethods;
-import dev.mover.protocol.DirectoryCommand;
-import java.util.concurrent.TimeUnit;
-import dev.mover.directory.SpareNode;
-import com.google.protobuf.Empty;
-import dev.mover.rpc.service.GroupStatuses;
-import dev.mover.rpc.RpcException;
-import java.util.Optional;
-import org.slf4j.Logger;
 import com.google.common.util.concurrent.RateLimiter;
-import dev.mover.protocol.RemoveMemberRequest;
-import dev.mover.protocol.plan.ReplacementPlanner;
-import dev.mover.runtime.config.Settings;
-import dev.mover.protocol.NodeAddress;
-import dev.mover.protocol.NamespaceRecord;
-import dev.mover.protocol.directory.Namespaces;
-import java.io.IOException;
-import dev.mover.protocol.NamespaceStatus;
-import dev.mover.rpc.client.RpcClient;
-import dev.mover.rpc.client.GroupClient;
-import java.time.Duration;
+import com.google.protobuf.Empty;
+import dev.mover.directory.SpareNode;
 import dev.mover.protocol.ClusterView;
+import dev.mover.protocol.DirectoryCommand;
+import dev.mover.protocol.NamespaceRecord;
+import dev.mover.protocol.NamespaceStatus;
+import dev.mover.protocol.NodeAddress;
+import dev.mover.protocol.RemoveMemberRequest;
+import dev.mover.protocol.ReplaceMemberRequest;
+import dev.mover.protocol.directory.Namespaces;
+import dev.mover.protocol.plan.ReplacementPlanner;
+import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcMethod;
+import dev.mover.rpc.client.GroupClient;
+import dev.mover.rpc.client.RpcClient;
+import dev.mover.rpc.service.GroupMethods;
+import dev.mover.rpc.service.GroupStatuses;
+import dev.mover.runtime.config.Settings;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Replaces dead storage members from the spares. Every coordinator times the silent nodes, and one
@@ -49,7 +49,10 @@ final class MemberReplacer {
     this.nodeId = nodeId;
     this.cluster = cluster;
     this.client = client;
-    planner = new ReplacementPlanner(settings.get(Settings.REPAIR_REPLACE_AFTER), settings.get(Settings.REPAIR_MAX_REPLACEMENTS));
+    planner =
+        new ReplacementPlanner(
+            settings.get(Settings.REPAIR_REPLACE_AFTER),
+            settings.get(Settings.REPAIR_MAX_REPLACEMENTS));
   }
 
   /** One thread calls this periodically. */
@@ -64,7 +67,8 @@ final class MemberReplacer {
         try {
           advanceReplacement(status.getRecord());
         } catch (RpcException e) {
-          logWarning("The replacement in " + status.getRecord().getName() + " waits: " + e.getMessage());
+          logWarning(
+              "The replacement in " + status.getRecord().getName() + " waits: " + e.getMessage());
         }
       }
     }
@@ -73,7 +77,10 @@ final class MemberReplacer {
       if (planner.isOutageWidespread()) {
         logWarning("Node " + memberId + " is not replaced: too many nodes are silent at once");
       } else if (failure.spare().isEmpty()) {
-        logWarning("Node " + memberId + " is not replaced: no spare has a suitable host, zone, labels and size");
+        logWarning(
+            "Node "
+                + memberId
+                + " is not replaced: no spare has a suitable host, zone, labels and size");
       } else {
         beginReplacement(failure);
       }
@@ -87,7 +94,10 @@ final class MemberReplacer {
         && !answersCall(failure.member(), GroupMethods.GET_STATUS)
         && answersCall(failure.spare().orElseThrow(), SpareNode.PING)
         && executeCommand(DirectoryCommand.newBuilder().setBeginReplacement(begin.get()))) {
-      LOG.warn("Replacing the dead node {} with the spare {}", failure.member().getNodeId(), failure.spare().orElseThrow().getNodeId());
+      LOG.warn(
+          "Replacing the dead node {} with the spare {}",
+          failure.member().getNodeId(),
+          failure.spare().orElseThrow().getNodeId());
     }
   }
 
@@ -98,28 +108,44 @@ final class MemberReplacer {
     boolean hasJoined = Namespaces.hasMember(namespace, spare.getNodeId());
     boolean hasOldLeft = !Namespaces.hasMember(namespace, oldNodeId);
     if (hasOldLeft && (!hasJoined || planner.isDead(spare) || isVoter(spare))) {
-      endReplacement(namespace, hasJoined ? "replaced by " + spare.getNodeId() : "an operator removed it");
+      endReplacement(
+          namespace, hasJoined ? "replaced by " + spare.getNodeId() : "an operator removed it");
     } else if (planner.isDead(spare)) {
       if (hasJoined) {
-        group.call(GroupMethods.REMOVE_MEMBER, RemoveMemberRequest.newBuilder().setNodeId(spare.getNodeId()).build(), CHANGE_TIMEOUT);
+        group.call(
+            GroupMethods.REMOVE_MEMBER,
+            RemoveMemberRequest.newBuilder().setNodeId(spare.getNodeId()).build(),
+            CHANGE_TIMEOUT);
       }
       endReplacement(namespace, "abandoned, because the spare " + spare.getNodeId() + " is dead");
     } else if (!hasJoined && namespace.getMembersCount() > ReplacementPlanner.GROUP_SIZE) {
       endReplacement(namespace, "an operator is replacing a member");
     } else if (!hasJoined) {
-      group.call(GroupMethods.REPLACE_MEMBER, ReplaceMemberRequest.newBuilder().setOldNodeId(oldNodeId).setNewNode(spare).build(), CHANGE_TIMEOUT);
+      group.call(
+          GroupMethods.REPLACE_MEMBER,
+          ReplaceMemberRequest.newBuilder().setOldNodeId(oldNodeId).setNewNode(spare).build(),
+          CHANGE_TIMEOUT);
     }
   }
 
   private boolean isVoter(NodeAddress node) throws RpcException {
-    return GroupStatuses.isReadyVoter(client.call(node.getAddress(), GroupMethods.GET_STATUS, Empty.getDefaultInstance(), PROBE_TIMEOUT));
+    return GroupStatuses.isReadyVoter(
+        client.call(
+            node.getAddress(), GroupMethods.GET_STATUS, Empty.getDefaultInstance(), PROBE_TIMEOUT));
   }
 
   private void endReplacement(NamespaceRecord namespace, String outcome) throws IOException {
     DirectoryCommand.Builder command = DirectoryCommand.newBuilder();
-    command.getEndReplacementBuilder().setNamespace(namespace.getName()).setSpareId(namespace.getReplacement().getSpare().getNodeId()).setOutcome(outcome);
+    command
+        .getEndReplacementBuilder()
+        .setNamespace(namespace.getName())
+        .setSpareId(namespace.getReplacement().getSpare().getNodeId())
+        .setOutcome(outcome);
     if (executeCommand(command)) {
-      LOG.info("The replacement of node {} has ended: {}", namespace.getReplacement().getOldNodeId(), outcome);
+      LOG.info(
+          "The replacement of node {} has ended: {}",
+          namespace.getReplacement().getOldNodeId(),
+          outcome);
     }
   }
 

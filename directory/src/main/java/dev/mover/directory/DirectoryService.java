@@ -1,7 +1,5 @@
 package dev.mover.directory;
 
-import dev.mover.protocol.directory.Namespaces;
-
 import com.google.protobuf.Int64Value;
 import com.google.protobuf.StringValue;
 import dev.mover.protocol.ChangePosition;
@@ -21,6 +19,7 @@ import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.protocol.RouteChanges;
 import dev.mover.protocol.directory.DirectoryCommands;
 import dev.mover.protocol.directory.DirectoryStateMachine;
+import dev.mover.protocol.directory.Namespaces;
 import dev.mover.protocol.directory.Placement;
 import dev.mover.protocol.directory.Resources;
 import dev.mover.replication.ReplicatedLog;
@@ -365,7 +364,13 @@ final class DirectoryService implements Closeable {
         .addAllGateways(gateways)
         .addAllSpares(
             heartbeats.listNodes(SpareNode.HEARTBEAT_ROLE).stream()
-                .filter(spare -> namespaces.stream().noneMatch(status -> Namespaces.usesNode(status.getRecord(), spare.getNode().getNodeId())))
+                .filter(
+                    spare ->
+                        namespaces.stream()
+                            .noneMatch(
+                                status ->
+                                    Namespaces.usesNode(
+                                        status.getRecord(), spare.getNode().getNodeId())))
                 .toList())
         .addAllSilentGatewayIds(silentGatewayIds)
         .addAllDirectoryMembers(log.getStatus().members())

@@ -143,7 +143,8 @@ final class IncarnationService {
 
   private IncarnationVerdict registerNamespace(StorageReport report) throws IOException {
     RegisterNamespace.Builder builder =
-        RegisterNamespace.newBuilder().setRecordsFormerMembers(log.getStatus().featureLevel() >= FeatureLevel.RELEASE_0_4);
+        RegisterNamespace.newBuilder()
+            .setRecordsFormerMembers(log.getStatus().featureLevel() >= FeatureLevel.RELEASE_0_4);
     if (report.getLeader() && log.getStatus().featureLevel() >= FeatureLevel.RELEASE_0_4) {
       builder.setHistoryNumber(report.getBackup().getHistoryNumber());
     }

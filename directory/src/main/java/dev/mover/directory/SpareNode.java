@@ -1,26 +1,26 @@
 package dev.mover.directory;
 
-import org.slf4j.LoggerFactory;
 import com.google.protobuf.Empty;
-import dev.mover.runtime.config.NodeConfig;
-import org.slf4j.Logger;
-import dev.mover.protocol.plan.ReplacementPlanner;
-import dev.mover.rpc.server.RpcServer;
 import dev.mover.protocol.NamespaceRecord;
-import java.nio.file.Files;
-import dev.mover.protocol.directory.Namespaces;
-import java.util.List;
-import java.io.IOException;
 import dev.mover.protocol.NamespaceStatus;
-import dev.mover.rpc.client.RpcClient;
-import dev.mover.runtime.concurrent.PeriodicTask;
-import java.time.Duration;
 import dev.mover.protocol.NodeHeartbeat;
+import dev.mover.protocol.directory.Namespaces;
+import dev.mover.protocol.plan.ReplacementPlanner;
+import dev.mover.rpc.RpcMethod;
+import dev.mover.rpc.client.RpcClient;
+import dev.mover.rpc.server.RpcServer;
+import dev.mover.runtime.concurrent.PeriodicTask;
+import dev.mover.runtime.config.NodeConfig;
+import dev.mover.runtime.config.SpareAssignment;
 import dev.mover.runtime.failure.Fatal;
 import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.mover.runtime.config.SpareAssignment;
-import dev.mover.rpc.RpcMethod;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A storage node without a namespace. It reports to the directory until a namespace's record names
@@ -29,7 +29,8 @@ import dev.mover.rpc.RpcMethod;
  */
 public final class SpareNode implements Closeable {
   /** Served before and after the assignment. */
-  public static final RpcMethod<Empty, Empty> PING = new RpcMethod<>("spare.ping", Empty.parser(), Empty.parser());
+  public static final RpcMethod<Empty, Empty> PING =
+      new RpcMethod<>("spare.ping", Empty.parser(), Empty.parser());
 
   static final String HEARTBEAT_ROLE = "spare";
 
@@ -85,7 +86,8 @@ public final class SpareNode implements Closeable {
         .setCapacityBytes(Files.getFileStore(config.dataDirectory()).getTotalSpace());
     directory.sendHeartbeat(heartbeat.build());
     for (NamespaceStatus status : directory.getCompleteClusterView().getNamespacesList()) {
-      if (Namespaces.isInUse(status.getRecord()) && Namespaces.usesNode(status.getRecord(), config.id())) {
+      if (Namespaces.isInUse(status.getRecord())
+          && Namespaces.usesNode(status.getRecord(), config.id())) {
         joinNamespace(status.getRecord());
       }
     }

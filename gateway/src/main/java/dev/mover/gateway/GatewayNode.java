@@ -1,7 +1,5 @@
 package dev.mover.gateway;
 
-import dev.mover.gateway.trace.SlowRequestLog;
-
 import com.google.common.io.Closer;
 import dev.mover.directory.DirectoryCache;
 import dev.mover.directory.DirectoryClient;
@@ -33,6 +31,7 @@ import dev.mover.gateway.smarthttp.LfsTransfers;
 import dev.mover.gateway.smarthttp.PushHandler;
 import dev.mover.gateway.smarthttp.RepositoryWriter;
 import dev.mover.gateway.smarthttp.SpoolFactory;
+import dev.mover.gateway.trace.SlowRequestLog;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.protocol.directory.DirectoryCommands;

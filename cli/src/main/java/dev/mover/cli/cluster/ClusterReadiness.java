@@ -1,9 +1,6 @@
 package dev.mover.cli.cluster;
 
-import java.util.HashSet;
-
 import com.fasterxml.jackson.databind.JsonNode;
-
 import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.api.ApiException;
 import dev.mover.protocol.directory.Namespaces;
@@ -12,6 +9,7 @@ import dev.mover.runtime.tls.TlsTrust;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,14 +40,17 @@ final class ClusterReadiness implements NodeSupervisor.StartCondition {
       }
       return Optional.of(String.valueOf(e.getMessage()));
     }
-    return findPendingNode(statuses.stream().filter(status -> !replacedIds.contains(status.id())).toList());
+    return findPendingNode(
+        statuses.stream().filter(status -> !replacedIds.contains(status.id())).toList());
   }
 
   static Set<String> listFormerMemberIds(ApiClient gateway) throws IOException {
     List<JsonNode> namespaces = gateway.list("/namespaces", Map.of());
     Set<String> ids = new HashSet<>();
-    namespaces.forEach(namespace -> namespace.path("uncheckedNodes").forEach(id -> ids.add(id.asText())));
-    namespaces.forEach(namespace -> namespace.path("members").findValuesAsText("id").forEach(ids::remove));
+    namespaces.forEach(
+        namespace -> namespace.path("uncheckedNodes").forEach(id -> ids.add(id.asText())));
+    namespaces.forEach(
+        namespace -> namespace.path("members").findValuesAsText("id").forEach(ids::remove));
     return ids;
   }
 

@@ -1,8 +1,5 @@
 package dev.mover.cli.cluster;
 
-import java.util.Set;
-import java.util.ArrayList;
-
 import dev.mover.cli.api.ApiClient;
 import dev.mover.gateway.auth.Tokens;
 import dev.mover.protocol.GroupStatus;
@@ -22,9 +19,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -213,15 +212,20 @@ public final class LocalCluster {
     removeReplacedNodes();
   }
 
-  /** Creates, without starting them, the spares that are missing for {@code count} unassigned ones. */
+  /**
+   * Creates, without starting them, the spares that are missing for {@code count} unassigned ones.
+   */
   public void addSpares(int count) throws IOException {
     var _ =
         addNodes(
             () -> {
               List<LocalNode> spares = new ArrayList<>();
-              long existingCount = getNodes().stream().filter(node -> node.getConfig().isUnassignedSpare()).count();
+              long existingCount =
+                  getNodes().stream().filter(node -> node.getConfig().isUnassignedSpare()).count();
               while (existingCount + spares.size() < count) {
-                spares.add(new NodeFactory(files, getSettings(), usesTls()).createSpare(getDirectoryAddresses()));
+                spares.add(
+                    new NodeFactory(files, getSettings(), usesTls())
+                        .createSpare(getDirectoryAddresses()));
               }
               return spares;
             });
@@ -231,7 +235,12 @@ public final class LocalCluster {
   private void removeReplacedNodes() throws IOException {
     if (hasSpares()) {
       Set<String> replacedIds = ClusterReadiness.listFormerMemberIds(connect());
-      removeNodes(getNodes().stream().filter(node -> replacedIds.contains(node.getId()) && !node.getConfig().isUnassignedSpare()).toList());
+      removeNodes(
+          getNodes().stream()
+              .filter(
+                  node ->
+                      replacedIds.contains(node.getId()) && !node.getConfig().isUnassignedSpare())
+              .toList());
     }
   }
 
@@ -376,7 +385,8 @@ public final class LocalCluster {
   }
 
   private void startUntilReady(List<LocalNode> nodes) throws IOException {
-    startNodes(nodes, new ClusterReadiness(getGatewayUrls(), getAdminToken(), getTrust(), hasSpares()));
+    startNodes(
+        nodes, new ClusterReadiness(getGatewayUrls(), getAdminToken(), getTrust(), hasSpares()));
   }
 
   private void startNodes(List<LocalNode> nodes, NodeSupervisor.StartCondition condition)

@@ -1,8 +1,7 @@
 package dev.mover.cli.cluster;
 
-import dev.mover.runtime.config.SpareAssignment;
-
 import dev.mover.runtime.config.NodeConfig;
+import dev.mover.runtime.config.SpareAssignment;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.file.JsonFiles;
 import java.io.File;

@@ -69,7 +69,8 @@ final class NodeFactory {
   }
 
   LocalNode createSpare(List<String> directoryAddresses) throws IOException {
-    return createNode(allocatePeers("spare", 1).getFirst(), NodeRole.STORAGE, "", List.of(), directoryAddresses);
+    return createNode(
+        allocatePeers("spare", 1).getFirst(), NodeRole.STORAGE, "", List.of(), directoryAddresses);
   }
 
   private static String getIdPrefix(NodeRole role, String namespace) {

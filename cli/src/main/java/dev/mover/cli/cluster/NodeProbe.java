@@ -1,11 +1,10 @@
 package dev.mover.cli.cluster;
 
 import com.google.common.base.Strings;
-import dev.mover.directory.SpareNode;
-
 import com.google.protobuf.Empty;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.cluster.NodeStatus.State;
+import dev.mover.directory.SpareNode;
 import dev.mover.protocol.GroupStatus;
 import dev.mover.protocol.LiveMovesRequest;
 import dev.mover.rpc.RpcException;

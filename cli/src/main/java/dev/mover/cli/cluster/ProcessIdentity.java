@@ -5,6 +5,7 @@ import dev.mover.runtime.file.SystemError;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +23,9 @@ record ProcessIdentity(long pid, String bootId, long startTicks) {
     String status;
     try {
       status = Files.readString(statusFile, StandardCharsets.ISO_8859_1);
+    } catch (NoSuchFileException e) {
+      // The entry of an exiting process can still be found by a later lookup.
+      return Optional.empty();
     } catch (IOException e) {
       if (Files.exists(statusFile) && !SystemError.ESRCH.isReportedBy(e)) {
         throw e;

@@ -81,7 +81,8 @@ final class ClusterCommands extends CommandSupport {
           @Nullable Map<String, String> overrides)
       throws IOException {
     if (spareCount < 0 || spareCount > ClusterSpec.MAX_COUNT) {
-      throw new UsageException("--spares must be from 0 to " + ClusterSpec.MAX_COUNT + ", but is " + spareCount);
+      throw new UsageException(
+          "--spares must be from 0 to " + ClusterSpec.MAX_COUNT + ", but is " + spareCount);
     }
     Path directory = getGlobalOptions().requireClusterDirectory();
     ClusterSpec spec =
@@ -108,8 +109,8 @@ final class ClusterCommands extends CommandSupport {
     }
     updateSettings(cluster, spec.settings().getOverrides());
     if (spareCount > 0) {
- cluster.addSpares(spareCount);
-}
+      cluster.addSpares(spareCount);
+    }
     cluster.start();
     printSummary(
         cluster,

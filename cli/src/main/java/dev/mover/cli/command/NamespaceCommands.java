@@ -1,9 +1,8 @@
 package dev.mover.cli.command;
 
-import dev.mover.cli.Converters;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.mover.cli.CommandSupport;
+import dev.mover.cli.Converters;
 import dev.mover.cli.UsageException;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.cli.cluster.LocalCluster;
@@ -59,12 +58,26 @@ final class NamespaceCommands extends CommandSupport {
   @Command(name = "top", description = "List the busiest or the largest resources of a namespace.")
   void listTopResources(
       @Parameters(paramLabel = "NS") String namespace,
-      @Option(names = "--by", paramLabel = "load|size", defaultValue = "load", description = "The order (default: load).") Order order,
-      @Option(names = "--limit", paramLabel = "N", defaultValue = "10", converter = Converters.CountConverter.class, description = "The number of resources (default 10).") int limit)
+      @Option(
+              names = "--by",
+              paramLabel = "load|size",
+              defaultValue = "load",
+              description = "The order (default: load).")
+          Order order,
+      @Option(
+              names = "--limit",
+              paramLabel = "N",
+              defaultValue = "10",
+              converter = Converters.CountConverter.class,
+              description = "The number of resources (default 10).")
+          int limit)
       throws IOException {
     getOutput()
         .printList(
-            consumer -> connect().forEachItem(getPath(namespace) + "/top", Map.of("by", order, "limit", limit), consumer),
+            consumer ->
+                connect()
+                    .forEachItem(
+                        getPath(namespace) + "/top", Map.of("by", order, "limit", limit), consumer),
             "name",
             "requestsPerSecond",
             "sizeBytes");

@@ -137,10 +137,13 @@ final class NodeCommands extends CommandSupport {
     getOutput().printResult(Map.of("id", id), "Removed node " + id + ".");
   }
 
-  @Command(name = "forget", description = "Stop listing a former member's disk as unchecked, once you have erased it.")
+  @Command(
+      name = "forget",
+      description = "Stop listing a former member's disk as unchecked, once you have erased it.")
   void forgetNode(@Parameters(paramLabel = "ID") String id) throws IOException {
     connect().post(getPath(id) + "/forget");
-    if (connect().list("/nodes", Map.of()).stream().noneMatch(node -> node.path("id").asText().equals(id))) {
+    if (connect().list("/nodes", Map.of()).stream()
+        .noneMatch(node -> node.path("id").asText().equals(id))) {
       removeLocalNode(id);
     }
     getOutput().printResult(Map.of("id", id), "Forgot node " + id + ".");

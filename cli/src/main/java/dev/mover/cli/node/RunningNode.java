@@ -1,12 +1,11 @@
 package dev.mover.cli.node;
 
-import dev.mover.directory.SpareNode;
-
 import com.google.common.io.Closer;
 import dev.mover.coordinator.CoordinatorNode;
 import dev.mover.directory.AuditQueue;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.DirectoryNode;
+import dev.mover.directory.SpareNode;
 import dev.mover.directory.Topology;
 import dev.mover.directory.WitnessClient;
 import dev.mover.gateway.GatewayNode;
@@ -87,7 +86,11 @@ public final class RunningNode implements Closeable {
       case STORAGE -> {
         Transport transport = startTransport();
         yield config.isUnassignedSpare()
-            ? new SpareNode(config, transport.server(), transport.client(), assigned -> new RunningNode(assigned).startAssigned(transport))
+            ? new SpareNode(
+                config,
+                transport.server(),
+                transport.client(),
+                assigned -> new RunningNode(assigned).startAssigned(transport))
             : startStorage(transport);
       }
       case DIRECTORY -> {

@@ -92,7 +92,9 @@ class MonitoringAcceptanceTest extends ClusterTestBase {
 
   @Test
   void everyMetricInTheAlertsAndTheManualExists() throws IOException {
-    for (String file : List.of("../docs/alerts.yml", "../docs/monitoring.md", "../deploy/grafana-dashboard.json")) {
+    for (String file :
+        List.of(
+            "../docs/alerts.yml", "../docs/monitoring.md", "../deploy/grafana-dashboard.json")) {
       assertThat(findMetricNames(Files.readString(Path.of(file))))
           .isNotEmpty()
           .isSubsetOf(findMetricNames(scrapeMetrics(gateway)));
@@ -123,8 +125,13 @@ class MonitoringAcceptanceTest extends ClusterTestBase {
       busy.pushCommit(100);
     }
 
-    assertThat(gateway.getJson("/namespaces/ns-2/top").at("/items/0/name").asText()).isEqualTo("top/busy");
-    assertThat(cluster.runMover("namespace", "top", "ns-2", "--by", "size", "--limit", "1").findValuesAsText("name")).containsExactly("top/large");
+    assertThat(gateway.getJson("/namespaces/ns-2/top").at("/items/0/name").asText())
+        .isEqualTo("top/busy");
+    assertThat(
+            cluster
+                .runMover("namespace", "top", "ns-2", "--by", "size", "--limit", "1")
+                .findValuesAsText("name"))
+        .containsExactly("top/large");
   }
 
   @Test

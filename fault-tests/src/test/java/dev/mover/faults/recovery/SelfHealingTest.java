@@ -1,22 +1,23 @@
 package dev.mover.faults.recovery;
 
-import dev.mover.faults.fixture.TestCluster;
-import dev.mover.faults.fixture.GatewayClient;
-import java.util.List;
-import org.junit.jupiter.api.io.CleanupMode;
-import java.time.Duration;
-import org.junit.jupiter.api.AfterEach;
-import java.io.IOException;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.BeforeEach;
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.mover.runtime.file.DurableFiles;
-import org.junit.jupiter.api.Test;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.mover.faults.fixture.GatewayClient;
+import dev.mover.faults.fixture.TestCluster;
 import dev.mover.faults.injection.Polling;
+import dev.mover.runtime.file.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Spares replace dead members of a running cluster, without an operator. */
 final class SelfHealingTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
@@ -39,7 +40,8 @@ final class SelfHealingTest {
   }
 
   @Test
-  void planRetiresTwoNamespacesUnderLoadWhileASourceAndADestinationMemberAreReplaced() throws IOException {
+  void planRetiresTwoNamespacesUnderLoadWhileASourceAndADestinationMemberAreReplaced()
+      throws IOException {
     startCluster(4);
     for (String name : List.of("ns-1", "ns-2", "ns-3")) {
       cluster.runMover("namespace", "label", name, "region=eu");
@@ -57,7 +59,9 @@ final class SelfHealingTest {
       load.completeWrites();
 
       assertThat(plan.get("uncheckedNodes").toString()).contains("ns-1-storage-2");
-      assertThat(plan.get("emptyNodes").toString()).contains("spare-").doesNotContain("ns-1-storage-2");
+      assertThat(plan.get("emptyNodes").toString())
+          .contains("spare-")
+          .doesNotContain("ns-1-storage-2");
       assertThat(plan.at("/drains/0/summary").asText()).endsWith("may hold data: ns-1-storage-2");
     }
     assertThat(gateway.getJson("/moves").get("items"))
@@ -67,7 +71,8 @@ final class SelfHealingTest {
     cluster.runMover("namespace", "remove", "ns-1");
     JsonNode audit = cluster.runMover("audit");
     assertThat(audit.get("placementViolations")).isEmpty();
-    assertThat(audit.get("uncheckedDisks").findValuesAsText("node")).containsExactly("ns-1-storage-2", "ns-3-storage-1");
+    assertThat(audit.get("uncheckedDisks").findValuesAsText("node"))
+        .containsExactly("ns-1-storage-2", "ns-3-storage-1");
 
     // The group has a majority only if the spare votes and holds the data.
     killNode("ns-3-storage-2");
@@ -79,27 +84,39 @@ final class SelfHealingTest {
     startCluster(1);
     addResources("ns-1");
     killNode("ns-1-storage-1");
-    waitUntil("the dead member no longer counts", () -> gateway.getJson("/audit").get("underReplicated").size() == 1);
-    waitUntil("a spare is assigned", () -> gateway.getJson("/events").toString().contains("with the spare spare-1"));
+    waitUntil(
+        "the dead member no longer counts",
+        () -> gateway.getJson("/audit").get("underReplicated").size() == 1);
+    waitUntil(
+        "a spare is assigned",
+        () -> gateway.getJson("/events").toString().contains("with the spare spare-1"));
     killNode("spare-1");
-    waitUntil("the other spare is assigned", () -> gateway.getJson("/events").toString().contains("with the spare spare-2"));
+    waitUntil(
+        "the other spare is assigned",
+        () -> gateway.getJson("/events").toString().contains("with the spare spare-2"));
     awaitReplacement("ns-1", "ns-1-storage-1");
 
     killNode("spare-2");
     DurableFiles.deleteRecursively(directory.resolve("cluster/nodes/spare-2/data"));
     cluster.runMover("cluster", "start-node", "spare-2");
-    waitUntil("the erased spare votes again", () -> findNode("spare-2").get("state").asText().equals("READY") && findNode("spare-2").hasNonNull("namespace"));
+    waitUntil(
+        "the erased spare votes again",
+        () ->
+            findNode("spare-2").get("state").asText().equals("READY")
+                && findNode("spare-2").hasNonNull("namespace"));
     cluster.runMover("cluster", "down");
     cluster.runMover("cluster", "up");
 
-    assertThat(cluster.listNodes()).filteredOn(node -> node.path("namespace").asText().equals("ns-1"))
+    assertThat(cluster.listNodes())
+        .filteredOn(node -> node.path("namespace").asText().equals("ns-1"))
         .extracting(node -> node.get("id").asText())
         .contains("ns-1-storage-2", "ns-1-storage-3", "spare-2")
         .doesNotContain("ns-1-storage-1");
     killNode("ns-1-storage-2");
     assertContent();
     cluster.runMover("node", "forget", "ns-1-storage-1");
-    assertThat(gateway.getJson("/namespaces/ns-1").get("uncheckedNodes").toString()).doesNotContain("ns-1-storage-1");
+    assertThat(gateway.getJson("/namespaces/ns-1").get("uncheckedNodes").toString())
+        .doesNotContain("ns-1-storage-1");
   }
 
   private void startCluster(int namespaceCount) {
@@ -147,10 +164,14 @@ final class SelfHealingTest {
   }
 
   private JsonNode findNode(String nodeId) {
-    return cluster.listNodes().stream().filter(node -> node.get("id").asText().equals(nodeId)).findAny().orElseThrow();
+    return cluster.listNodes().stream()
+        .filter(node -> node.get("id").asText().equals(nodeId))
+        .findAny()
+        .orElseThrow();
   }
 
-  private static void waitUntil(String description, Polling.Condition condition) throws IOException {
+  private static void waitUntil(String description, Polling.Condition condition)
+      throws IOException {
     Polling.waitUntil(description, TIMEOUT, condition);
   }
 }

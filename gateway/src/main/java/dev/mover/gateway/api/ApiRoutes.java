@@ -1,7 +1,5 @@
 package dev.mover.gateway.api;
 
-import dev.mover.gateway.api.drain.NamespaceUsage;
-
 import dev.mover.directory.DirectoryCache;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
@@ -16,6 +14,7 @@ import dev.mover.gateway.api.divergence.DivergenceRoutes;
 import dev.mover.gateway.api.drain.DrainInspector;
 import dev.mover.gateway.api.drain.DrainRoutes;
 import dev.mover.gateway.api.drain.DrainStarter;
+import dev.mover.gateway.api.drain.NamespaceUsage;
 import dev.mover.gateway.api.drain.RebalanceRoutes;
 import dev.mover.gateway.api.move.MoveRoutes;
 import dev.mover.gateway.api.request.ApiRoute;

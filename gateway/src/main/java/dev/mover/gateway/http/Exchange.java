@@ -1,27 +1,24 @@
 package dev.mover.gateway.http;
 
-import dev.mover.gateway.trace.SlowRequestLog;
-import java.util.regex.Pattern;
-import dev.mover.gateway.trace.RequestTrace;
-import com.google.common.base.Strings;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
+import dev.mover.gateway.trace.RequestTrace;
+import dev.mover.gateway.trace.SlowRequestLog;
 import dev.mover.runtime.time.Deadline;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import org.eclipse.jetty.http.HttpException;
 import org.eclipse.jetty.http.HttpFields;
@@ -193,14 +190,16 @@ public final class Exchange {
                 })
             .whenComplete(
                 (body, failure) ->
-                    // The dependent stages run here, on whichever thread has received the last byte.
-                    trace.runInScope(() -> {
-                      if (failure == null) {
-                        result.complete(body);
-                      } else {
-                        result.completeExceptionally(failure);
-                      }
-                    }));
+                    // The dependent stages run here, on whichever thread has received the last
+                    // byte.
+                    trace.runInScope(
+                        () -> {
+                          if (failure == null) {
+                            result.complete(body);
+                          } else {
+                            result.completeExceptionally(failure);
+                          }
+                        }));
     return result;
   }
 
@@ -215,7 +214,9 @@ public final class Exchange {
     return trace;
   }
 
-  /** Call before the response begins, so that a slow request's client gets the id of its log line. */
+  /**
+   * Call before the response begins, so that a slow request's client gets the id of its log line.
+   */
   void assignIdIfSlow() {
     if (SlowRequestLog.PROCESS.isSlow(getElapsedNanos())) {
       var _ = getRequestId();
@@ -225,8 +226,10 @@ public final class Exchange {
   /** Call once the response has ended. A long poll is slow by design. */
   void logIfSlow() {
     long elapsedNanos = getElapsedNanos();
-    if (SlowRequestLog.PROCESS.isSlow(elapsedNanos) && !Strings.nullToEmpty(request.getHttpURI().getQuery()).contains("waitMillis=")) {
-      SlowRequestLog.PROCESS.logRequest(describeForLog() + " status=" + response.getStatus(), trace, elapsedNanos);
+    if (SlowRequestLog.PROCESS.isSlow(elapsedNanos)
+        && !Strings.nullToEmpty(request.getHttpURI().getQuery()).contains("waitMillis=")) {
+      SlowRequestLog.PROCESS.logRequest(
+          describeForLog() + " status=" + response.getStatus(), trace, elapsedNanos);
     }
   }
 
@@ -253,12 +256,16 @@ public final class Exchange {
   }
 
   /**
-   * Assigns the id, and its response header, on first use, so a request that logs nothing has none. A well-formed id of the client is kept.
+   * Assigns the id, and its response header, on first use, so a request that logs nothing has none.
+   * A well-formed id of the client is kept.
    */
   public String getRequestId() {
     if (requestId == null) {
       String clientId = Strings.nullToEmpty(getHeader("X-Request-Id"));
-      requestId = CLIENT_REQUEST_ID.matcher(clientId).matches() ? clientId : SlowRequestLog.generateRequestId();
+      requestId =
+          CLIENT_REQUEST_ID.matcher(clientId).matches()
+              ? clientId
+              : SlowRequestLog.generateRequestId();
       if (!response.isCommitted()) {
         setHeader("X-Request-Id", requestId);
       }

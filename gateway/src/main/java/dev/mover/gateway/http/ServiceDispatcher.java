@@ -71,7 +71,12 @@ final class ServiceDispatcher extends Handler.Abstract {
                 response.write(true, body.get().asReadOnlyByteBuffer(), callback);
               } else {
                 Thread.startVirtualThread(
-                    () -> exchange.getTrace().runInScope(() -> finishService(service, exchange, response, callback, failure)));
+                    () ->
+                        exchange
+                            .getTrace()
+                            .runInScope(
+                                () ->
+                                    finishService(service, exchange, response, callback, failure)));
               }
             });
   }

@@ -82,7 +82,11 @@ public final class ClusterMetrics {
         cluster.getCoordinatorsCount());
     addGauge(
         "gateways", "Gateways with a recent heartbeat", Tags.empty(), cluster.getGatewaysCount());
-    addGauge("spares", "Unassigned spares with a recent heartbeat", Tags.empty(), cluster.getSparesCount());
+    addGauge(
+        "spares",
+        "Unassigned spares with a recent heartbeat",
+        Tags.empty(),
+        cluster.getSparesCount());
     addRedundancy("directory", Tags.empty(), Redundancy.ofReadyDirectoryMembers(cluster));
     for (NodeAddress member : cluster.getDirectoryMembersList()) {
       addFlag(

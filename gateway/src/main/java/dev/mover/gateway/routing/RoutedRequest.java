@@ -1,11 +1,10 @@
 package dev.mover.gateway.routing;
 
-import dev.mover.gateway.trace.CallTrace;
-import dev.mover.gateway.trace.RequestTrace;
-
 import dev.mover.gateway.routing.AttemptSender.Answer;
 import dev.mover.gateway.routing.AttemptSender.Attempt;
 import dev.mover.gateway.routing.NamespaceLimiter.Permit;
+import dev.mover.gateway.trace.CallTrace;
+import dev.mover.gateway.trace.RequestTrace;
 import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;

@@ -1,8 +1,7 @@
 package dev.mover.gateway.trace;
 
-import java.util.Optional;
-
 import dev.mover.gateway.trace.RequestTrace.Phase;
+import java.util.Optional;
 
 /**
  * Times one read or write of storage across its attempts. Outside the scope of a {@link
@@ -42,7 +41,10 @@ public final class CallTrace {
     long totalNanos = phaseStartNanos - startNanos;
     if (isWholeRequest && SlowRequestLog.PROCESS.isSlow(totalNanos)) {
       SlowRequestLog.PROCESS.logRequest(
-          "request_id=%s operation=%s".formatted(SlowRequestLog.generateRequestId(), isWrite ? "write" : "read"), request, totalNanos);
+          "request_id=%s operation=%s"
+              .formatted(SlowRequestLog.generateRequestId(), isWrite ? "write" : "read"),
+          request,
+          totalNanos);
     }
   }
 }

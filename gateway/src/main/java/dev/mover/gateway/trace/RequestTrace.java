@@ -1,10 +1,10 @@
 package dev.mover.gateway.trace;
 
+import com.google.common.base.Ascii;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import com.google.common.base.Ascii;
-import java.util.List;
 
 /**
  * The time that one client request has spent in each phase. Calls to storage that run in its scope
@@ -43,7 +43,8 @@ public final class RequestTrace {
     nanosByPhase.merge(phase, elapsedNanos, Long::sum);
   }
 
-  synchronized void recordAttempt(String attemptResourceId, String attemptNamespace, String attemptAddress) {
+  synchronized void recordAttempt(
+      String attemptResourceId, String attemptNamespace, String attemptAddress) {
     attemptCount++;
     resourceId = attemptResourceId;
     namespace = attemptNamespace;
@@ -57,11 +58,16 @@ public final class RequestTrace {
     for (Phase phase : PHASES) {
       long phaseNanos = nanosByPhase.getOrDefault(phase, 0L);
       otherNanos -= phaseNanos;
-      text.append(' ').append(Ascii.toLowerCase(phase.name())).append("_ms=").append(phaseNanos / 1_000_000);
+      text.append(' ')
+          .append(Ascii.toLowerCase(phase.name()))
+          .append("_ms=")
+          .append(phaseNanos / 1_000_000);
     }
     text.append(" other_ms=").append(Math.max(0, otherNanos) / 1_000_000);
     if (attemptCount > 0) {
-      text.append(" attempts=%d resource_id=%s namespace=%s member=%s".formatted(attemptCount, resourceId, namespace, address));
+      text.append(
+          " attempts=%d resource_id=%s namespace=%s member=%s"
+              .formatted(attemptCount, resourceId, namespace, address));
     }
     return text.toString();
   }

@@ -1,13 +1,13 @@
 package dev.mover.gateway.trace;
 
-import org.slf4j.LoggerFactory;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.HexFormat;
-import java.util.concurrent.TimeUnit;
-import java.time.Duration;
-import org.slf4j.Logger;
 import com.google.common.util.concurrent.RateLimiter;
+import java.time.Duration;
+import java.util.HexFormat;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Logs the requests that take at least {@code gateway.slowRequestThreshold}. Thread-safe. */
 public final class SlowRequestLog {
@@ -44,6 +44,11 @@ public final class SlowRequestLog {
     }
     long omitted = omittedCount.getAndSet(0);
     Thread.startVirtualThread(
-        () -> LOGGER.info("Slow request: {} {}{}", fields, trace.formatFields(totalNanos), omitted == 0 ? "" : " omitted_lines=" + omitted));
+        () ->
+            LOGGER.info(
+                "Slow request: {} {}{}",
+                fields,
+                trace.formatFields(totalNanos),
+                omitted == 0 ? "" : " omitted_lines=" + omitted));
   }
 }

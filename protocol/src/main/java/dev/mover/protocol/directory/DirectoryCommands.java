@@ -78,7 +78,9 @@ public final class DirectoryCommands {
   /** Returns whether a member of version 0.3.0 would halt on {@code command}, or misapply it. */
   public static boolean needsUpgradedMembers(DirectoryCommand command) {
     return command.hasStartPlan()
- || command.hasBeginReplacement() || command.hasEndReplacement() || command.hasForgetNode()
+        || command.hasBeginReplacement()
+        || command.hasEndReplacement()
+        || command.hasForgetNode()
         || changesPlacementPolicy(command)
         || command.getUpdateDrain().hasWindow()
         || command.getUpdateDrain().getResetsRateBaseline();

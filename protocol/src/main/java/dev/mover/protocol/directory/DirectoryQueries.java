@@ -195,7 +195,9 @@ final class DirectoryQueries {
       case EVENTS -> scan(tables.events, "", query, page).forEach(page::addEvents);
       case PLACEMENT_RULES -> page.addAllPlacementRules(tables.getPlacementPolicy().getRulesList());
       case UNCHECKED_NODES ->
-          scan(tables.namespaces, "", query, page).filter(namespace -> namespace.getUncheckedNodesCount() > 0).forEach(page::addNamespaces);
+          scan(tables.namespaces, "", query, page)
+              .filter(namespace -> namespace.getUncheckedNodesCount() > 0)
+              .forEach(page::addNamespaces);
       case SWEEPS -> scan(tables.sweeps, "", query, page).forEach(page::addSweeps);
       case TABLE_UNSPECIFIED, UNRECOGNIZED ->
           throw new IllegalArgumentException("table " + query.getTable() + " is invalid");

@@ -27,9 +27,9 @@ import java.util.Optional;
  *
  * <p>The guards are in {@link ResourceTransitions}, {@link RenameTransitions}, {@link
  * MoveTransitions}, {@link DrainTransitions}, {@link NamespaceTransitions}, {@link
- * RemovalTransitions}, {@link RelistTransitions}, {@link PlacementTransitions}, {@link ReplacementTransitions} and {@link
- * IncarnationTransitions}. Each checks all of its guards before its first write, so a rejected
- * command changes no record.
+ * RemovalTransitions}, {@link RelistTransitions}, {@link PlacementTransitions}, {@link
+ * ReplacementTransitions} and {@link IncarnationTransitions}. Each checks all of its guards before
+ * its first write, so a rejected command changes no record.
  */
 public final class DirectoryStateMachine {
   /** Applies separately to ended moves, to events about old copies, and to all other events. */

@@ -11,12 +11,14 @@ public final class Namespaces {
   private Namespaces() {}
 
   public static boolean hasMember(NamespaceRecord namespace, String nodeId) {
-    return namespace.getMembersList().stream().anyMatch(member -> member.getNodeId().equals(nodeId));
+    return namespace.getMembersList().stream()
+        .anyMatch(member -> member.getNodeId().equals(nodeId));
   }
 
   /** Returns whether the node is a member, or the spare that is to become one. */
   public static boolean usesNode(NamespaceRecord namespace, String nodeId) {
-    return hasMember(namespace, nodeId) || namespace.getReplacement().getSpare().getNodeId().equals(nodeId);
+    return hasMember(namespace, nodeId)
+        || namespace.getReplacement().getSpare().getNodeId().equals(nodeId);
   }
 
   public static boolean isLost(NamespaceRecord namespace) {

@@ -46,12 +46,17 @@ public record Redundancy(int replicaCount, int configuredReplicaCount) {
 
   /** Like {@link #ofNamespace}, for operators: a member that is down or catching up is left out. */
   public static Redundancy ofReadyMembers(NamespaceStatus status) {
-    return ofNamespace(status).limitCount(status.getReportsList().stream().filter(Redundancy::isReadyMember).count());
+    return ofNamespace(status)
+        .limitCount(status.getReportsList().stream().filter(Redundancy::isReadyMember).count());
   }
 
   public static Redundancy ofReadyDirectoryMembers(ClusterView cluster) {
     return ofDirectory(cluster)
-        .limitCount(cluster.getDirectoryMembersList().stream().filter(member -> cluster.getReadyDirectoryMemberIdsList().contains(member.getNodeId())).count());
+        .limitCount(
+            cluster.getDirectoryMembersList().stream()
+                .filter(
+                    member -> cluster.getReadyDirectoryMemberIdsList().contains(member.getNodeId()))
+                .count());
   }
 
   private Redundancy limitCount(long readyCount) {

@@ -73,11 +73,14 @@ final class DrainBlockers {
 
   private void addClusterBlockers() {
     Optional<Blocker> outage = health.findOutage(name);
-    if (Namespaces.isVacated(source) && source.getCopyCount() == 0 && outage.filter(blocker -> blocker.kind() == Kind.NO_MAJORITY).isPresent()) {
+    if (Namespaces.isVacated(source)
+        && source.getCopyCount() == 0
+        && outage.filter(blocker -> blocker.kind() == Kind.NO_MAJORITY).isPresent()) {
       addBlocker(
           new Blocker(
               Kind.NO_MAJORITY,
-              "every copy in %s is deleted, and only its removal remains. That checks its disks again and erases its logs, so start its nodes first".formatted(name),
+              "every copy in %s is deleted, and only its removal remains. That checks its disks again and erases its logs, so start its nodes first"
+                  .formatted(name),
               "mover namespace remove " + name));
       return;
     }

@@ -1,8 +1,5 @@
 package dev.mover.protocol.plan;
 
-import java.util.stream.Collectors;
-import dev.mover.protocol.NodeAddress;
-
 import dev.mover.protocol.DrainFailure;
 import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.LiveDrain;
@@ -10,6 +7,7 @@ import dev.mover.protocol.LiveMove;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
+import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.directory.Drains;
 import dev.mover.protocol.directory.Namespaces;
 import dev.mover.protocol.plan.DrainStatus.Verdict;
@@ -20,6 +18,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +57,8 @@ public record DrainObservation(
         && contents.findObstacle().isEmpty()) {
       return createEmptyStatus(
           name
-              + " is empty, safe to switch off. Remove it while its nodes still run, which erases their logs" + describeUncheckedDisks(source.get()),
+              + " is empty, safe to switch off. Remove it while its nodes still run, which erases their logs"
+              + describeUncheckedDisks(source.get()),
           "mover namespace remove " + name);
     }
     return describeRemainder(source.get());
@@ -68,7 +68,9 @@ public record DrainObservation(
     return source.getUncheckedNodesCount() == 0
         ? ""
         : ". The disks of its former members were not checked, and may hold data: "
-            + source.getUncheckedNodesList().stream().map(NodeAddress::getNodeId).collect(Collectors.joining(", "));
+            + source.getUncheckedNodesList().stream()
+                .map(NodeAddress::getNodeId)
+                .collect(Collectors.joining(", "));
   }
 
   private static DrainStatus createEmptyStatus(String summary, @Nullable String nextCommand) {

@@ -1,25 +1,24 @@
 package dev.mover.protocol.plan;
 
-import dev.mover.protocol.directory.Zones;
-import java.util.Map;
-import java.util.Optional;
-import dev.mover.protocol.NodeAddress;
+import dev.mover.protocol.ClusterView;
+import dev.mover.protocol.DirectoryCommand.BeginReplacement;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NamespaceRecord;
-import java.util.HashMap;
-import dev.mover.protocol.directory.Namespaces;
-import java.util.List;
-import java.util.Comparator;
-import dev.mover.protocol.StorageReport;
 import dev.mover.protocol.NamespaceStatus;
-import java.util.ArrayList;
-import java.time.Duration;
-import java.util.stream.Collectors;
-import dev.mover.protocol.ClusterView;
+import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.NodeHeartbeat;
+import dev.mover.protocol.StorageReport;
+import dev.mover.protocol.directory.Namespaces;
+import dev.mover.protocol.directory.Zones;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-
-import dev.mover.protocol.DirectoryCommand.BeginReplacement;
+import java.util.stream.Collectors;
 
 /**
  * Decides which dead member a spare replaces. A node is silent while the directory has no heartbeat
@@ -32,12 +31,14 @@ public final class ReplacementPlanner {
   /** After a longer time without a view, a node may have run and stopped again. */
   private static final long MAX_VIEW_INTERVAL_MILLIS = 60_000;
 
-  // More silent members than both of these indicate a partition or a lost zone, not failed machines.
+  // More silent members than both of these indicate a partition or a lost zone, not failed
+  // machines.
   private static final int MAX_SILENT_COUNT = 3;
   private static final double MAX_SILENT_FRACTION = 0.1;
 
   /** A member that has been silent for too long, and the spare for it, if one is suitable. */
-  public record Failure(NamespaceStatus namespace, NodeAddress member, Optional<NodeAddress> spare) {}
+  public record Failure(
+      NamespaceStatus namespace, NodeAddress member, Optional<NodeAddress> spare) {}
 
   private final Duration replaceAfter;
   private final int maxCount;
@@ -52,7 +53,8 @@ public final class ReplacementPlanner {
 
   /** {@code nowMillis} is monotonic. */
   public void acceptView(ClusterView latest, long nowMillis) {
-    Map<String, Long> previous = nowMillis - viewTimeMillis > MAX_VIEW_INTERVAL_MILLIS ? Map.of() : silentSinceMillisById;
+    Map<String, Long> previous =
+        nowMillis - viewTimeMillis > MAX_VIEW_INTERVAL_MILLIS ? Map.of() : silentSinceMillisById;
     view = latest;
     viewTimeMillis = nowMillis;
     silentSinceMillisById = new HashMap<>();
@@ -65,7 +67,10 @@ public final class ReplacementPlanner {
       }
       nodes.stream()
           .filter(this::isSilent)
-          .forEach(node -> silentSinceMillisById.put(node.getNodeId(), previous.getOrDefault(node.getNodeId(), nowMillis)));
+          .forEach(
+              node ->
+                  silentSinceMillisById.put(
+                      node.getNodeId(), previous.getOrDefault(node.getNodeId(), nowMillis)));
     }
   }
 
@@ -82,7 +87,8 @@ public final class ReplacementPlanner {
             .filter(ReplacementPlanner::needsMembers)
             .flatMap(namespace -> namespace.getMembersList().stream())
             .toList();
-    return members.stream().filter(this::isSilent).count() > Math.max(MAX_SILENT_COUNT, MAX_SILENT_FRACTION * members.size());
+    return members.stream().filter(this::isSilent).count()
+        > Math.max(MAX_SILENT_COUNT, MAX_SILENT_FRACTION * members.size());
   }
 
   /** Returns the dead members of groups with a healthy majority, each with another spare. */
@@ -93,7 +99,10 @@ public final class ReplacementPlanner {
     for (NamespaceStatus status : view.getNamespacesList()) {
       for (NodeAddress member : status.getRecord().getMembersList()) {
         if (isDead(member) && isRepairable(status)) {
-          Optional<NodeHeartbeat> spare = spares.stream().filter(candidate -> isSuitable(candidate, status, member)).findFirst();
+          Optional<NodeHeartbeat> spare =
+              spares.stream()
+                  .filter(candidate -> isSuitable(candidate, status, member))
+                  .findFirst();
           spare.ifPresent(spares::remove);
           failures.add(new Failure(status, member, spare.map(NodeHeartbeat::getNode)));
         }
@@ -107,7 +116,10 @@ public final class ReplacementPlanner {
    * leader copies nothing, and so does not count.
    */
   public Optional<BeginReplacement> createCommand(Failure failure) {
-    List<NamespaceStatus> replacing = view.getNamespacesList().stream().filter(status -> status.getRecord().hasReplacement()).toList();
+    List<NamespaceStatus> replacing =
+        view.getNamespacesList().stream()
+            .filter(status -> status.getRecord().hasReplacement())
+            .toList();
     long idleCount = replacing.stream().filter(status -> !status.getAvailable()).count();
     return failure
         .spare()
@@ -116,7 +128,10 @@ public final class ReplacementPlanner {
             spare ->
                 BeginReplacement.newBuilder()
                     .setNamespace(failure.namespace().getRecord().getName())
-                    .setReplacement(NamespaceRecord.Replacement.newBuilder().setOldNodeId(failure.member().getNodeId()).setSpare(spare))
+                    .setReplacement(
+                        NamespaceRecord.Replacement.newBuilder()
+                            .setOldNodeId(failure.member().getNodeId())
+                            .setSpare(spare))
                     .setMaxCount(Math.toIntExact(maxCount + idleCount))
                     .build());
   }
@@ -137,11 +152,14 @@ public final class ReplacementPlanner {
         && needsMembers(namespace)
         && !namespace.hasReplacement()
         && namespace.getMembersCount() == GROUP_SIZE
-        && status.getReportsList().stream().allMatch(report -> report.getReady() && !report.getLearner())
-        && new ClusterHealth(List.of(status)).hasFeatureLevel(namespace.getName(), FeatureLevel.RELEASE_0_4);
+        && status.getReportsList().stream()
+            .allMatch(report -> report.getReady() && !report.getLearner())
+        && new ClusterHealth(List.of(status))
+            .hasFeatureLevel(namespace.getName(), FeatureLevel.RELEASE_0_4);
   }
 
-  private static boolean isSuitable(NodeHeartbeat spare, NamespaceStatus status, NodeAddress deadMember) {
+  private static boolean isSuitable(
+      NodeHeartbeat spare, NamespaceStatus status, NodeAddress deadMember) {
     StorageReport report = spare.getStorage();
     Set<String> survivorHosts =
         status.getRecord().getMembersList().stream()
@@ -152,7 +170,8 @@ public final class ReplacementPlanner {
     return (survivorHosts.size() == 1 || !survivorHosts.contains(getHost(spare.getNode())))
         && report.getCapacityBytes() > status.getCapacityBytes() - status.getFreeBytes()
         && Zones.findConflict(status.getReportsList(), deadMember.getNodeId(), report).isEmpty()
-        && status.getRecord().getLabelsList().stream().allMatch(label -> matchesLabel(report, status, label));
+        && status.getRecord().getLabelsList().stream()
+            .allMatch(label -> matchesLabel(report, status, label));
   }
 
   /** A label of the namespace binds the spare if it or a member has a label with that key. */

@@ -1,9 +1,10 @@
 package dev.mover.protocol.directory;
 
-import dev.mover.protocol.DirectoryCommand;
-import org.junit.jupiter.api.Test;
-import dev.mover.protocol.NodeAddress;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mover.protocol.DirectoryCommand;
+import dev.mover.protocol.NodeAddress;
+import org.junit.jupiter.api.Test;
 
 final class ReplacementTransitionsTest {
   private final DirectoryScript directory = new DirectoryScript();
@@ -21,7 +22,8 @@ final class ReplacementTransitionsTest {
     directory.assertAcceptedWithoutEffect(end);
     end.getEndReplacementBuilder().setSpareId("spare-1");
     directory.assertAccepted(end);
-    assertThat(directory.getNamespace("ns-1").getUncheckedNodes(0).getNodeId()).isEqualTo("spare-1");
+    assertThat(directory.getNamespace("ns-1").getUncheckedNodes(0).getNodeId())
+        .isEqualTo("spare-1");
     directory.assertAccepted(beginReplacement("ns-3", "spare-1"));
     assertThat(directory.getNamespace("ns-1").getUncheckedNodesList()).isEmpty();
   }
@@ -43,7 +45,14 @@ final class ReplacementTransitionsTest {
 
   private static DirectoryCommand.Builder beginReplacement(String namespace, String spareId) {
     DirectoryCommand.Builder command = DirectoryCommand.newBuilder();
-    command.getBeginReplacementBuilder().setNamespace(namespace).setMaxCount(2).getReplacementBuilder().setOldNodeId("node-1").getSpareBuilder().setNodeId(spareId);
+    command
+        .getBeginReplacementBuilder()
+        .setNamespace(namespace)
+        .setMaxCount(2)
+        .getReplacementBuilder()
+        .setOldNodeId("node-1")
+        .getSpareBuilder()
+        .setNodeId(spareId);
     return command;
   }
 }

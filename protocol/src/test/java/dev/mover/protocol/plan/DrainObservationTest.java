@@ -117,7 +117,12 @@ final class DrainObservationTest {
 
   @Test
   void stoppedNamespaceWithoutCopiesNeedsOnlyItsRemoval() {
-    source.clearReports().setAvailable(false).getRecordBuilder().setResourceCount(0).setCopyCount(0);
+    source
+        .clearReports()
+        .setAvailable(false)
+        .getRecordBuilder()
+        .setResourceCount(0)
+        .setCopyCount(0);
     assertStatus(Verdict.BLOCKED, Kind.NO_MAJORITY);
     assertThat(computeStatus().blockers().getFirst().reason()).contains("only its removal remains");
   }

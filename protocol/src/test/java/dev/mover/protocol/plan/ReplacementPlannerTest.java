@@ -1,21 +1,23 @@
 package dev.mover.protocol.plan;
 
-import java.util.List;
-import java.time.Duration;
-import dev.mover.protocol.NodeBuild;
-import dev.mover.protocol.NodeAddress;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.mover.protocol.ClusterView;
-import org.junit.jupiter.api.Test;
-import dev.mover.protocol.StorageReport;
-import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
-import static org.assertj.core.api.Assertions.assertThat;
+import dev.mover.protocol.NodeAddress;
+import dev.mover.protocol.NodeBuild;
+import dev.mover.protocol.NodeHeartbeat;
+import dev.mover.protocol.StorageReport;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 final class ReplacementPlannerTest {
   private static final long REPLACE_AFTER_MILLIS = 100_000;
 
-  private final ReplacementPlanner planner = new ReplacementPlanner(Duration.ofMillis(REPLACE_AFTER_MILLIS), 1);
+  private final ReplacementPlanner planner =
+      new ReplacementPlanner(Duration.ofMillis(REPLACE_AFTER_MILLIS), 1);
   private final ClusterView.Builder view = ClusterView.newBuilder();
   private long nowMillis;
 
@@ -90,28 +92,48 @@ final class ReplacementPlannerTest {
       planner.acceptView(view.build(), nowMillis);
     }
     return planner.listFailures().stream()
-        .map(failure -> failure.member().getNodeId() + " " + failure.spare().map(NodeAddress::getNodeId).orElse("none"))
+        .map(
+            failure ->
+                failure.member().getNodeId()
+                    + " "
+                    + failure.spare().map(NodeAddress::getNodeId).orElse("none"))
         .toList();
   }
 
   /** The member in zone c is silent. */
   private NamespaceStatus.Builder addDegradedNamespace(String name) {
-    NamespaceStatus.Builder status = view.addNamespacesBuilder().setAvailable(true).setCapacityBytes(100).setFreeBytes(50);
+    NamespaceStatus.Builder status =
+        view.addNamespacesBuilder().setAvailable(true).setCapacityBytes(100).setFreeBytes(50);
     status.getRecordBuilder().setName(name).setState(NamespaceRecord.State.OPEN);
     for (String zone : List.of("a", "b", "c")) {
       String nodeId = name + "-" + zone;
-      status.getRecordBuilder().addMembersBuilder().setNodeId(nodeId).setAddress("host-" + zone + ":1");
+      status
+          .getRecordBuilder()
+          .addMembersBuilder()
+          .setNodeId(nodeId)
+          .setAddress("host-" + zone + ":1");
       if (!zone.equals("c")) {
-        status.addReportsBuilder().setNodeId(nodeId).setReady(true).putLabels("zone", zone).getBackupBuilder().setFeatureLevel(4);
+        status
+            .addReportsBuilder()
+            .setNodeId(nodeId)
+            .setReady(true)
+            .putLabels("zone", zone)
+            .getBackupBuilder()
+            .setFeatureLevel(4);
         view.putBuilds(nodeId, NodeBuild.getDefaultInstance());
       }
     }
     return status;
   }
 
-  private StorageReport.Builder addSpare(String nodeId, String host, String zone, long capacityBytes) {
+  private StorageReport.Builder addSpare(
+      String nodeId, String host, String zone, long capacityBytes) {
     NodeHeartbeat.Builder spare = view.addSparesBuilder();
     spare.getNodeBuilder().setNodeId(nodeId).setAddress(host + ":2");
-    return spare.getStorageBuilder().setNodeId(nodeId).putLabels("zone", zone).setCapacityBytes(capacityBytes);
+    return spare
+        .getStorageBuilder()
+        .setNodeId(nodeId)
+        .putLabels("zone", zone)
+        .setCapacityBytes(capacityBytes);
   }
 }

@@ -62,7 +62,11 @@ public final class DataDirectory implements Closeable {
       }
       verifyIdentity(
           path,
-          new Identity(FORMAT_VERSION, config.id(), config.role().toString(), config.spare() ? "" : config.namespace()));
+          new Identity(
+              FORMAT_VERSION,
+              config.id(),
+              config.role().toString(),
+              config.spare() ? "" : config.namespace()));
       return new DataDirectory(path, channel);
     } catch (IOException e) {
       if (channel != null) {

@@ -270,8 +270,8 @@ public record NodeConfig(
           tlsDirectory,
           addressOverrides,
           labels,
- spare,
-settings);
+          spare,
+          settings);
     }
   }
 }

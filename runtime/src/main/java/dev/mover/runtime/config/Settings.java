@@ -157,11 +157,23 @@ public final class Settings {
           "Time an NBD request waits for an unavailable namespace before it fails with EIO.");
 
   public static final Setting<Duration> REPAIR_REPLACE_AFTER =
-      define("repair.replaceAfter", "30m", Durations::parse, "Time after which a dead storage node is replaced with a spare; 0s disables that.");
+      define(
+          "repair.replaceAfter",
+          "30m",
+          Durations::parse,
+          "Time after which a dead storage node is replaced with a spare; 0s disables that.");
   public static final Setting<Integer> REPAIR_MAX_REPLACEMENTS =
-      define("repair.maxReplacements", "2", SettingParsers::parsePositiveInteger, "Replacements with spares in progress in the whole cluster.");
+      define(
+          "repair.maxReplacements",
+          "2",
+          SettingParsers::parsePositiveInteger,
+          "Replacements with spares in progress in the whole cluster.");
   public static final Setting<Duration> GATEWAY_SLOW_REQUEST_THRESHOLD =
- define("gateway.slowRequestThreshold", "1s", Durations::parse, "Duration from which a gateway logs a request with the time of each phase; 0s disables that.");
+      define(
+          "gateway.slowRequestThreshold",
+          "1s",
+          Durations::parse,
+          "Duration from which a gateway logs a request with the time of each phase; 0s disables that.");
   public static final Setting<Duration> GATEWAY_WARMUP_TIMEOUT =
       define(
           "gateway.warmupTimeout",

@@ -1,10 +1,10 @@
 package dev.mover.runtime.config;
 
-import java.nio.file.Path;
-import java.util.List;
-import java.io.IOException;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.file.JsonFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 
 /** The namespace that a spare has joined. It is kept in the spare's data directory. */
 public record SpareAssignment(String namespace, List<NodeConfig.Peer> peers) {
@@ -21,6 +21,9 @@ public record SpareAssignment(String namespace, List<NodeConfig.Peer> peers) {
       return config;
     }
     SpareAssignment assignment = JsonFiles.read(file, SpareAssignment.class);
-    return config.toBuilder().setNamespace(assignment.namespace()).setPeers(assignment.peers()).build();
+    return config.toBuilder()
+        .setNamespace(assignment.namespace())
+        .setPeers(assignment.peers())
+        .build();
   }
 }

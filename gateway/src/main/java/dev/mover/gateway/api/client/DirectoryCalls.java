@@ -1,12 +1,6 @@
 package dev.mover.gateway.api.client;
 
 import com.google.common.base.Ascii;
-import java.util.List;
-import dev.mover.protocol.FeatureLevel;
-import dev.mover.protocol.NamespaceRecord;
-import dev.mover.protocol.DirectoryQuery;
-import java.util.ArrayList;
-
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
@@ -16,11 +10,16 @@ import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.AuditEvent;
 import dev.mover.protocol.ClusterView;
 import dev.mover.protocol.DirectoryCommand;
+import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResult;
+import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.rpc.RpcException;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Turns the directory's rejections into HTTP errors. */
@@ -91,7 +90,8 @@ public final class DirectoryCalls {
   }
 
   /** Returns the namespaces, removed ones included, that have former members. */
-  public static List<NamespaceRecord> listUncheckedNamespaces(DirectoryClient directory, ClusterView cluster) throws IOException {
+  public static List<NamespaceRecord> listUncheckedNamespaces(
+      DirectoryClient directory, ClusterView cluster) throws IOException {
     List<NamespaceRecord> namespaces = new ArrayList<>();
     if (cluster.getDirectoryFeatureLevel() >= FeatureLevel.RELEASE_0_4) {
       directory.forEachPage(

@@ -1,8 +1,5 @@
 package dev.mover.gateway.api.cluster;
 
-import dev.mover.protocol.NodeAddress;
-import org.jspecify.annotations.Nullable;
-
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
 import dev.mover.gateway.api.client.Coordinators;
@@ -15,11 +12,13 @@ import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
+import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.directory.Redundancy;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The capacity, health and placement state of namespaces, and their removal. */
 public final class NamespaceRoutes {
@@ -40,7 +39,6 @@ public final class NamespaceRoutes {
       List<String> uncheckedNodes,
       List<NodeView> members) {
     record ReplacementView(String node, String spare) {}
-
 
     static NamespaceView from(NamespaceStatus status) {
       NamespaceRecord namespace = status.getRecord();
@@ -65,7 +63,9 @@ public final class NamespaceRoutes {
           status.getWritesPerSecond(),
           PlacementRoutes.parseLabels(namespace.getLabelsList()),
           namespace.hasReplacement()
-              ? new ReplacementView(namespace.getReplacement().getOldNodeId(), namespace.getReplacement().getSpare().getNodeId())
+              ? new ReplacementView(
+                  namespace.getReplacement().getOldNodeId(),
+                  namespace.getReplacement().getSpare().getNodeId())
               : null,
           namespace.getUncheckedNodesList().stream().map(NodeAddress::getNodeId).toList(),
           NodeView.listMembers(status));

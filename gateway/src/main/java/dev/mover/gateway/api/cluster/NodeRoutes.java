@@ -1,12 +1,10 @@
 package dev.mover.gateway.api.cluster;
 
-import dev.mover.directory.SpareNode;
-import dev.mover.protocol.directory.Namespaces;
-
 import com.google.common.base.Ascii;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
 import dev.mover.directory.DirectoryClient;
+import dev.mover.directory.SpareNode;
 import dev.mover.directory.Topology;
 import dev.mover.gateway.api.client.AuditRecorder;
 import dev.mover.gateway.api.client.AuditRecorder.Durability;
@@ -28,6 +26,7 @@ import dev.mover.protocol.ReconcileResponse;
 import dev.mover.protocol.RemoveMemberRequest;
 import dev.mover.protocol.ReplaceMemberRequest;
 import dev.mover.protocol.StorageReport;
+import dev.mover.protocol.directory.Namespaces;
 import dev.mover.protocol.directory.Zones;
 import dev.mover.protocol.plan.Divergences;
 import dev.mover.rpc.RpcException;
@@ -162,9 +161,18 @@ public final class NodeRoutes {
   /** A coordinator would otherwise add the spare again. */
   private void abandonReplacement(ApiRequest request) throws IOException {
     for (NamespaceStatus status : topology.getNamespaces()) {
-      if (status.getRecord().getReplacement().getSpare().getNodeId().equals(request.pathVariable())) {
+      if (status
+          .getRecord()
+          .getReplacement()
+          .getSpare()
+          .getNodeId()
+          .equals(request.pathVariable())) {
         DirectoryCommand.Builder command = request.createCommand();
-        command.getEndReplacementBuilder().setNamespace(status.getRecord().getName()).setSpareId(request.pathVariable()).setOutcome("abandoned by `node remove`");
+        command
+            .getEndReplacementBuilder()
+            .setNamespace(status.getRecord().getName())
+            .setSpareId(request.pathVariable())
+            .setOutcome("abandoned by `node remove`");
         DirectoryCalls.executeOrThrow(directory, command);
       }
     }
@@ -270,10 +278,7 @@ public final class NodeRoutes {
     String nodeId = request.pathVariable();
     NodeAddress newNode = parseNewNode(request.parameters());
     GroupClient group = findGroup(nodeId, newNode);
-    checkZone(
-        namespace -> Namespaces.hasMember(namespace, nodeId),
-        nodeId,
-        newNode);
+    checkZone(namespace -> Namespaces.hasMember(namespace, nodeId), nodeId, newNode);
     recordKeptReplicas(request, group);
     ReplaceMemberRequest change =
         ReplaceMemberRequest.newBuilder().setOldNodeId(nodeId).setNewNode(newNode).build();

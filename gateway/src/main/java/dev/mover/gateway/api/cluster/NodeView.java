@@ -15,7 +15,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The JSON form of a node, from the heartbeats that the directory's leader has received. A storage node without a namespace is a spare. */
+/**
+ * The JSON form of a node, from the heartbeats that the directory's leader has received. A storage
+ * node without a namespace is a spare.
+ */
 public record NodeView(
     String id,
     String role,

@@ -1,7 +1,5 @@
 package dev.mover.gateway.api.drain;
 
-import dev.mover.protocol.ClusterView;
-
 import com.google.common.base.Splitter;
 import dev.mover.directory.ClusterWorkReader;
 import dev.mover.directory.DirectoryClient;
@@ -15,6 +13,7 @@ import dev.mover.gateway.api.request.LongPoll;
 import dev.mover.gateway.api.request.Page;
 import dev.mover.gateway.api.request.Parameters;
 import dev.mover.gateway.http.HttpError;
+import dev.mover.protocol.ClusterView;
 import dev.mover.protocol.DirectoryCommand.UpdateDrain;
 import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
@@ -117,7 +116,8 @@ public final class DrainRoutes {
   private PlanStatusView describePlan(List<DrainRecord> drains) throws IOException {
     List<DrainView> views = inspector.describeDrains(drains);
     ClusterView cluster = topology.refreshCompleteView();
-    return PlanStatusView.from(views, cluster, DirectoryCalls.listUncheckedNamespaces(directory, cluster));
+    return PlanStatusView.from(
+        views, cluster, DirectoryCalls.listUncheckedNamespaces(directory, cluster));
   }
 
   private DrainView updateDrain(ApiRequest request, UpdateDrain.Action action) throws IOException {

@@ -45,7 +45,8 @@ record PlanStatusView(
           DrainRecord.State.CANCELLED,
           DrainRecord.State.COMPLETED);
 
-  static PlanStatusView from(List<DrainView> drains, ClusterView cluster, List<NamespaceRecord> withUncheckedNodes) {
+  static PlanStatusView from(
+      List<DrainView> drains, ClusterView cluster, List<NamespaceRecord> withUncheckedNodes) {
     Set<String> emptyNames =
         drains.stream()
             .filter(drain -> drain.status().safeToSwitchOff())
@@ -83,7 +84,7 @@ record PlanStatusView(
         !drains.isEmpty() && emptyNames.size() == drains.size(),
         emptyNodes.stream().map(NodeAddress::getNodeId).toList(),
         List.copyOf(Sets.difference(listHosts(emptyNodes), listHosts(otherNodes))),
- uncheckedNodes,
+        uncheckedNodes,
         drains);
   }
 

@@ -4,7 +4,6 @@ import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.protobuf.Empty;
 import dev.mover.directory.ClusterWorkReader;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.gateway.api.client.UpgradeCheck;
@@ -13,10 +12,7 @@ import dev.mover.gateway.api.request.ApiRoute;
 import dev.mover.gateway.api.request.Parameters;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.BusyCopies;
-import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DrainRecord;
-import dev.mover.protocol.ListCopiesRequest;
-import dev.mover.protocol.ListCopiesResponse;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.PlanDrainRequest;
 import dev.mover.protocol.PlanDrainResponse;
@@ -30,11 +26,8 @@ import dev.mover.protocol.plan.DrainScheduler.Candidate;
 import dev.mover.protocol.plan.LoadRebalancePlanner;
 import dev.mover.protocol.plan.RebalancePlanner;
 import dev.mover.protocol.plan.SpaceClaims;
-import dev.mover.rpc.service.NamespaceLocator;
-import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -292,10 +285,7 @@ public final class RebalanceRoutes {
     ParallelTasks.runAllCalls(
         listNames(cluster.stream().filter(NamespaceStatus::getAvailable).toList()),
         NAMESPACE_CONCURRENCY,
-        name ->
-            copiesByName.put(
-                name,
-                usage.listBusyCopies(name)));
+        name -> copiesByName.put(name, usage.listBusyCopies(name)));
     return copiesByName;
   }
 

@@ -1,10 +1,9 @@
 package dev.mover.gateway.api.sweep;
 
-import dev.mover.protocol.NamespaceRecord;
-
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.mover.gateway.api.cluster.PlacementAudit;
 import dev.mover.protocol.ClusterView;
+import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.directory.Redundancy;
 import dev.mover.protocol.directory.Zones;
@@ -22,7 +21,8 @@ record AuditView(
     @JsonUnwrapped SweepView sweep,
     List<GroupView> underReplicated,
     List<PlacementAudit.Violation> placementViolations,
-    List<ZoneView> zoneViolations, List<DiskView> uncheckedDisks) {
+    List<ZoneView> zoneViolations,
+    List<DiskView> uncheckedDisks) {
   /** The disk of a former member. */
   record DiskView(String node, String address, String namespace) {}
 
@@ -33,7 +33,10 @@ record AuditView(
       String role, @Nullable String namespace, int replicaCount, int configuredReplicaCount) {}
 
   static AuditView from(
-      SweepView sweep, ClusterView cluster, List<PlacementAudit.Violation> violations, List<NamespaceRecord> withUncheckedNodes) {
+      SweepView sweep,
+      ClusterView cluster,
+      List<PlacementAudit.Violation> violations,
+      List<NamespaceRecord> withUncheckedNodes) {
     List<ZoneView> zones = new ArrayList<>();
     List<GroupView> groups = new ArrayList<>();
     describeShortage(NodeRole.DIRECTORY, null, Redundancy.ofReadyDirectoryMembers(cluster))
@@ -47,7 +50,12 @@ record AuditView(
     }
     List<DiskView> disks = new ArrayList<>();
     for (NamespaceRecord namespace : withUncheckedNodes) {
-      namespace.getUncheckedNodesList().forEach(node -> disks.add(new DiskView(node.getNodeId(), node.getAddress(), namespace.getName())));
+      namespace
+          .getUncheckedNodesList()
+          .forEach(
+              node ->
+                  disks.add(
+                      new DiskView(node.getNodeId(), node.getAddress(), namespace.getName())));
     }
     return new AuditView(sweep, groups, violations, zones, disks);
   }

@@ -1,11 +1,10 @@
 package dev.mover.gateway.api.sweep;
 
-import dev.mover.gateway.api.client.DirectoryCalls;
-
 import dev.mover.directory.DirectoryClient;
 import dev.mover.gateway.api.client.AuditRecorder;
 import dev.mover.gateway.api.client.AuditRecorder.Durability;
 import dev.mover.gateway.api.client.Coordinators;
+import dev.mover.gateway.api.client.DirectoryCalls;
 import dev.mover.gateway.api.cluster.PlacementAudit;
 import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.api.request.ApiRoute;
@@ -70,7 +69,8 @@ public final class SweepRoutes {
     return AuditView.from(
         sweep,
         cluster,
-        new PlacementAudit(directory, cluster, MAX_VIOLATION_COUNT).listViolations(), DirectoryCalls.listUncheckedNamespaces(directory, cluster));
+        new PlacementAudit(directory, cluster, MAX_VIOLATION_COUNT).listViolations(),
+        DirectoryCalls.listUncheckedNamespaces(directory, cluster));
   }
 
   private SweepView requestSweep(ApiRequest request) throws IOException {

@@ -31,6 +31,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -94,6 +95,17 @@ class RouterTest {
         .containsOnly(last.getRequestId());
     assertThat(cluster.destination.bodies).containsExactly(BODY);
     assertThat(cluster.findRoute(RESOURCE_ID)).contains(DESTINATION);
+  }
+
+  @Test
+  void connectsToTheDestinationOfAPinnedCopyBeforeItsCutover() throws Exception {
+    cluster.source.setReplies(
+        replyWith(Status.OK, CopyRecord.newBuilder().setPinNamespace("ns-2").build()));
+
+    sendWrite();
+
+    assertThat(cluster.destination.recordQueries.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
+    assertThat(cluster.destination.writes).isEmpty();
   }
 
   @Test

@@ -5,6 +5,7 @@ import com.google.protobuf.MessageLite;
 import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.CopyRecords;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.ReadRequest;
@@ -23,6 +24,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 
 /** A namespace leader on a real RPC server that gives scripted replies and records its requests. */
 final class ScriptedNamespace implements AutoCloseable {
@@ -34,6 +36,7 @@ final class ScriptedNamespace implements AutoCloseable {
   final List<WriteRequest> writes = new CopyOnWriteArrayList<>();
   final List<ByteString> bodies = new CopyOnWriteArrayList<>();
   final List<NamespaceCommand> commands = new CopyOnWriteArrayList<>();
+  final Semaphore recordQueries = new Semaphore(0);
   volatile Reply versionReply = replyWith(AccessResponse.Status.RECEIPT_EVICTED, 0);
   final List<ReadRequest> reads = new CopyOnWriteArrayList<>();
   volatile Reply admissionReply = replyWith(AccessResponse.Status.OK, 1);
@@ -77,6 +80,12 @@ final class ScriptedNamespace implements AutoCloseable {
           bodies.add(ByteString.readFrom(exchange.getRequestBody()));
           exchange.respond(takeReply().produceResponse());
           readResponse.writeTo(exchange.getResponseBody());
+        });
+    server.register(
+        StorageMethods.GET_COPIES,
+        _ -> {
+          recordQueries.release();
+          return CopyRecords.getDefaultInstance();
         });
     server.register(
         StorageMethods.EXECUTE,

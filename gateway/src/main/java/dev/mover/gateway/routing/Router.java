@@ -64,6 +64,7 @@ public final class Router implements ResourceAccess {
   private final Deadline deadline;
   private final KnownVersions knownVersions;
   private final MemberLoads memberLoads;
+  private final DestinationConnector destinations;
   private final long requestIdPrefix;
   private final AtomicLong requestIdSuffix;
 
@@ -80,6 +81,7 @@ public final class Router implements ResourceAccess {
     deadline = Deadline.NONE;
     knownVersions = new KnownVersions();
     memberLoads = new MemberLoads();
+    destinations = new DestinationConnector(namespaces);
     requestIdPrefix = RANDOM.nextLong();
     requestIdSuffix = new AtomicLong(RANDOM.nextLong());
   }
@@ -91,6 +93,7 @@ public final class Router implements ResourceAccess {
     writeObserver = original.writeObserver;
     knownVersions = original.knownVersions;
     memberLoads = original.memberLoads;
+    destinations = original.destinations;
     requestIdPrefix = original.requestIdPrefix;
     requestIdSuffix = original.requestIdSuffix;
     this.deadline = deadline;
@@ -165,7 +168,7 @@ public final class Router implements ResourceAccess {
     RoutedRequest routed = createRead(RequestClass.UNLIMITED, resourceId, timer);
     try (Answer answer =
         routed.sendUntilAnswered(createMultiplexedReadSender(request, body, timer))) {
-      recordVersion(routed.getCopyId(), answer.response());
+      recordAnswer(routed.getCopyId(), answer.response());
       return Optional.ofNullable(answer.body())
           .filter(_ -> answer.response().getRecord().getAttributes().getFence().equals(fence));
     }
@@ -253,7 +256,7 @@ public final class Router implements ResourceAccess {
     try (Answer answer =
         routed.sendUntilAnswered(
             createMultiplexedReadSender(request, body.toByteString(), timer))) {
-      recordVersion(routed.getCopyId(), answer.response());
+      recordAnswer(routed.getCopyId(), answer.response());
       return answer.response().getRecord().getAttributes();
     }
   }
@@ -339,7 +342,7 @@ public final class Router implements ResourceAccess {
               lastAttempt.set(attempt);
               return sender.sendAttempt(attempt);
             })) {
-      recordVersion(routed.getCopyId(), answer.response());
+      recordAnswer(routed.getCopyId(), answer.response());
       return new AdmittedRead(
           resource,
           routed,
@@ -362,7 +365,7 @@ public final class Router implements ResourceAccess {
       throws IOException {
     RoutedRequest routed = createRead(requestClass, resourceId, createTimer(Duration.ZERO));
     Answer answer = routed.sendUntilAnswered(sender);
-    recordVersion(routed.getCopyId(), answer.response());
+    recordAnswer(routed.getCopyId(), answer.response());
     return new ResponseStream(Objects.requireNonNull(answer.call()), routed);
   }
 
@@ -382,7 +385,7 @@ public final class Router implements ResourceAccess {
         .handle(
             (answer, failure) -> {
               if (failure == null) {
-                recordVersion(routed.getCopyId(), answer.response());
+                recordAnswer(routed.getCopyId(), answer.response());
                 return Optional.ofNullable(answer.body());
               }
               // A live node computed for the whole hold timeout, which does not limit a stream.
@@ -525,7 +528,7 @@ public final class Router implements ResourceAccess {
     }
 
     AccessResponse acceptAnswer(Answer answer) {
-      recordVersion(routed.getCopyId(), answer.response());
+      recordAnswer(routed.getCopyId(), answer.response());
       return answer.response();
     }
 
@@ -543,7 +546,8 @@ public final class Router implements ResourceAccess {
     }
   }
 
-  private void recordVersion(CopyId copy, AccessResponse response) {
+  private void recordAnswer(CopyId copy, AccessResponse response) {
+    destinations.acceptRecord(response.getRecord());
     knownVersions.recordVersion(
         copy.getResourceId(),
         copy.getEpoch(),

@@ -173,7 +173,8 @@ final class CopyTransitions {
     CopyRecord.Builder next = copy.toBuilder().setPinEpoch(moveEpoch);
     if (command.getFeatureLevel() >= FeatureLevel.RELEASE_0_4
         && command.getPin().getAllowsRemainder()) {
-      next.setMinimumRemainderVersion(0);
+      next.setMinimumRemainderVersion(0)
+          .setPinNamespace(command.getPin().getDestinationNamespace());
     }
     boolean isNewMove = moveEpoch > Math.max(copy.getAbortedEpoch(), copy.getId().getEpoch());
     return applyIf(
@@ -505,7 +506,7 @@ final class CopyTransitions {
   }
 
   private CopyRecord.Builder releasePin(CopyState state) {
-    return enterState(state).clearPinEpoch().clearMinimumRemainderVersion();
+    return enterState(state).clearPinEpoch().clearMinimumRemainderVersion().clearPinNamespace();
   }
 
   private CopyRecord.Builder advanceTo(ChangeRange range) {

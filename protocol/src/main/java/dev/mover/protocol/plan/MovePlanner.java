@@ -184,7 +184,10 @@ final class MovePlanner {
     List<Step> steps = new ArrayList<>();
     if (!Copies.isPinnedBy(view.source(), epoch)) {
       Pin.Builder pin =
-          Pin.newBuilder().setMoveEpoch(epoch).setAllowsRemainder(view.allowsRemainder());
+          Pin.newBuilder()
+              .setMoveEpoch(epoch)
+              .setAllowsRemainder(view.allowsRemainder())
+              .setDestinationNamespace(destination.namespace());
       steps.add(source.createStep(command -> command.setPin(pin)));
     }
     if (view.destination().getState() == CopyState.ABSENT) {

@@ -6,6 +6,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [The commit point of a move](commit-point.md)
 - [The cutover as a held write sees it](cutover.md)
+- [A cutover in two commits](cutover-in-two-commits.md)
 - [The digest of a copy](digest.md)
 - [What `Seal` and `Reclaim` rest on](restage.md)
 - [Conditional deletion](conditional-deletion.md)

@@ -1,5 +1,7 @@
 # The cutover as a held write sees it
 
+[A later design](cutover-in-two-commits.md) replaces the gate of the transfer round, and overcomes the first two rejections below.
+
 ## Problem
 
 The target is a cutover delay of 15 ms at the median. Drains measured 18–46 ms at 500 pushes/s and 93–168 ms at 4,000.

@@ -80,7 +80,7 @@ The directory's part grew because it had no reconciliation to replace. A reading
 ## What remains
 
 - [lost-create-loses-name](bugs/lost-create-loses-name.md) and [old-directory-disk-skips-pass](bugs/old-directory-disk-skips-pass.md).
-- Without the directory, a namespace sees only listings. It misses a later copy that was purged, or that moved and was reclaimed during the scan. Writes until the directory answers then end in a DIVERGED copy. No seed reached this.
+- Without the directory, a namespace sees only listings. It misses a later copy that was purged, or that moved and was reclaimed during the scan. Writes until the directory answers then end in a DIVERGED copy. One seed in 6,000 reached this, with losses in three groups.
 - A copy that 0.3.0 left unlisted wins at the directory's next recovery, if its epoch is higher. The other is kept as DIVERGED.
 - A destination that loses its own `Activate` is still unavailable until its old copy is imported.
 - The time of a pass in a large cluster was not measured. It reads what `directory rebuild` reads, and writes only the differences.

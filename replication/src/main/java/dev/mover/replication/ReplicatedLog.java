@@ -32,6 +32,12 @@ public interface ReplicatedLog<R> extends Closeable {
   R proposeDeferrable(ByteString command) throws IOException;
 
   /**
+   * Like {@link #proposeDeferrable}. Runs {@code queueListener} once every later proposal would
+   * follow {@code command} in the log, unless the command is refused before.
+   */
+  R proposeInOrder(ByteString command, Runnable queueListener) throws IOException;
+
+  /**
    * Like {@link #proposeDeferrable}, for a command whose data only the nodes {@code storingNodeIds}
    * have. It waits while a voter is being removed, and is refused if a holder is no longer a voter.
    */

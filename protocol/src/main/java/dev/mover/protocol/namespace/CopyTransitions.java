@@ -156,14 +156,18 @@ final class CopyTransitions {
 
   private CommandResult applyWrite(NamespaceCommand.Write write) {
     CopyRecord.Builder next =
-        copy.toBuilder().setVersion(copy.getVersion() + write.getChangesCount());
+        copy.toBuilder()
+            .setVersion(copy.getVersion() + write.getChangesCount())
+            .setLastWriteId(write.getId());
     for (Change change : write.getChangesList()) {
       if (change.hasAttributes()) {
         next = replaceAttributes(next, change.getAttributes());
       }
     }
+    // Another leader's Write can reach the same version with other content.
+    boolean followsBase = write.getBaseId() == 0 || write.getBaseId() == copy.getLastWriteId();
     return applyIf(
-        hasState(ACTIVE) && copy.getVersion() == write.getBaseVersion(),
+        hasState(ACTIVE) && copy.getVersion() == write.getBaseVersion() && followsBase,
         "Write needs an ACTIVE copy at the version it was validated against",
         next);
   }

@@ -144,6 +144,11 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
   }
 
   @Override
+  public R proposeInOrder(ByteString command, Runnable queueListener) throws IOException {
+    return commitCommands(List.of(command), /* urgent= */ false, queueListener).getFirst();
+  }
+
+  @Override
   public R proposeStoredOn(Collection<String> storingNodeIds, ByteString command)
       throws IOException {
     return handover.proposeStoredOn(storingNodeIds, () -> proposeDeferrable(command));
@@ -163,6 +168,11 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
   }
 
   private List<R> commitCommands(List<ByteString> commands, boolean urgent) throws IOException {
+    return commitCommands(commands, urgent, () -> {});
+  }
+
+  private List<R> commitCommands(List<ByteString> commands, boolean urgent, Runnable queueListener)
+      throws IOException {
     RaftMember member = getRunning().member();
     checkLogSpace(RpcException.Status.UNAVAILABLE);
     List<CompletableFuture<R>> proposed = new ArrayList<>(commands.size());
@@ -177,6 +187,7 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
         member.wakeUp();
       }
     }
+    queueListener.run();
     if (context.lifecycle().isStopped()) {
       throw new RpcException(
           RpcException.Status.DISCONNECTED, "the member stopped during the proposal");

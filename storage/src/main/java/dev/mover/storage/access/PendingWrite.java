@@ -51,6 +51,12 @@ final class PendingWrite {
     proposalState = state;
   }
 
+  /** Such a write changes no attribute, so only its store needs to know it before its commit. */
+  boolean supportsPipelining() {
+    return !request.hasImportCondition()
+        && getContent().filter(PreparedWrite::supportsPipelining).isPresent();
+  }
+
   int getMaxBodyBytes() {
     return getContent().map(PreparedWrite::getMaxBodyBytes).orElse(0);
   }

@@ -1,5 +1,8 @@
 package dev.mover.storage.access;
 
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import dev.mover.protocol.FeatureLevel;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.Attributes;
@@ -36,26 +39,38 @@ final class WriteBatch {
   private final Replica replica;
   private final CopyRecord baseRecord;
   private final List<Submission> submissions;
+  private final List<NamespaceCommand.Write> predecessors;
   private final List<AcceptedWrite> acceptedWrites = new ArrayList<>();
   private final IdentityHashMap<Submission, Admission.Verdict> verdicts = new IdentityHashMap<>();
   private final IdentityHashMap<Submission, WriteDecision> contentDecisions =
       new IdentityHashMap<>();
 
-  WriteBatch(Replica replica, List<Submission> submissions) {
+  /** {@code predecessors} are proposed and consecutive, and may or may not be applied. */
+  WriteBatch(Replica replica, List<Submission> submissions, List<NamespaceCommand.Write> predecessors) {
     this.replica = replica;
-    this.baseRecord = replica.getWriteBaseRecord();
     this.submissions = submissions;
+    this.predecessors = predecessors;
+    CopyRecord latest = replica.getWriteBaseRecord();
+    if (predecessors.isEmpty()) {
+      baseRecord = latest;
+    } else {
+      NamespaceCommand.Write last = predecessors.getLast();
+      baseRecord = latest.toBuilder().setVersion(last.getBaseVersion() + last.getChangesCount()).build();
+    }
   }
 
   /**
    * Validates and commits the writes, and completes every response. The entry is proposed even if
    * every write is refused: its commit proves that the refusals were decided on the current state.
+   *
+   * @param proposalListener takes the queued entry if another may follow it before its commit
+   * @return whether the entry was accepted
    */
-  void commit(NamespaceGroup group, ReceiptLog receipts) throws IOException {
+  boolean commit(NamespaceGroup group, ReceiptLog receipts, Consumer<NamespaceCommand.Write> proposalListener) throws IOException {
     admitWrites(receipts);
     if (baseRecord.getState() != CopyState.ACTIVE || !decideContent() || hasExpiredWrite()) {
       completeWithRetry();
-      return;
+      return false;
     }
     if (baseRecord.getAttributes().hasLastImport()) {
       updateClientChangedRefs();
@@ -68,18 +83,30 @@ final class WriteBatch {
       verdicts.put(accepted.submission(), new Admission.Replayed(change.getReceipt()));
     }
     setProposalStates(PendingWrite.ProposalState.OUTCOME_UNKNOWN);
+    if (!predecessors.isEmpty()) {
+      write.setBaseId(predecessors.getLast().getId());
+    }
+    if (group.getStatus().featureLevel() >= FeatureLevel.RELEASE_0_4
+        && !baseRecord.getAttributes().hasLastImport()
+        && submissions.stream().allMatch(submission -> submission.write().supportsPipelining())) {
+      write.setId(ThreadLocalRandom.current().nextLong() | 1);
+    }
+    NamespaceCommand.Write entry = write.build();
     CommandResult result =
-        group.propose(NamespaceCommand.newBuilder().setCopy(baseRecord.getId()).setWrite(write));
+        group.proposeInOrder(
+            NamespaceCommand.newBuilder().setCopy(baseRecord.getId()).setWrite(entry),
+            entry.getId() == 0 ? () -> {} : () -> proposalListener.accept(entry));
     setProposalStates(PendingWrite.ProposalState.APPLIED);
     if (!result.getRejection().isEmpty()) {
       completeWithRetry();
-      return;
+      return false;
     }
     verdicts.forEach(
         (submission, verdict) ->
             submission
                 .response()
                 .complete(AccessResponses.fromVerdict(verdict, result.getRecord())));
+    return true;
   }
 
   private void setProposalStates(PendingWrite.ProposalState state) {
@@ -136,12 +163,14 @@ final class WriteBatch {
                 contentSubmissions.add(accepted.submission());
               });
     }
+    List<Change> precedingChanges =
+        predecessors.stream().flatMap(entry -> entry.getChangesList().stream()).toList();
     List<WriteDecision> decisions;
     try {
       decisions =
           contents.isEmpty()
               ? List.of()
-              : replica.decideWrites(baseRecord.getVersion(), contents).orElse(List.of());
+              : replica.decideWrites(baseRecord.getVersion(), precedingChanges, contents).orElse(List.of());
     } catch (CorruptCopyException e) {
       replica.reportDamage(e);
       throw new ReplicaUnavailableException(replica.getId(), "it is damaged");

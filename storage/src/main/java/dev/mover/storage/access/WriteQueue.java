@@ -1,5 +1,10 @@
 package dev.mover.storage.access;
 
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import com.google.protobuf.ByteString;
+import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.AccessResponse;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.concurrent.WorkerThreads;
@@ -19,11 +24,24 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Group commit for one copy. One batch is in flight at a time; writes that arrive meanwhile form
- * the next. The thread that finds the queue idle commits the first batch itself.
+ * Group commit for one copy. One batch is decided at a time; writes that arrive meanwhile form the
+ * next. The thread that finds the queue ready commits the first batch itself.
+ *
+ * <p>A batch waits for the commit of the previous one, unless both support pipelining. It is then
+ * decided on top of the uncommitted entries, and the Write guard rejects it unless it follows them.
  */
 final class WriteQueue {
   private static final int MAX_BATCH_WRITES = 512;
+  private static final int MAX_BATCHES_IN_FLIGHT = 8;
+
+  /** A batch between its start and its end. */
+  private static final class Flight {
+    final List<WriteBatch.Submission> submissions = new ArrayList<>();
+    long sizeBytes;
+
+    /** Set once the next batch may be decided on top of this one. */
+    NamespaceCommand.@Nullable Write entry;
+  }
 
   private final NamespaceGroup group;
   private final NamespaceState state;
@@ -31,7 +49,13 @@ final class WriteQueue {
   private final BatchSizeLimit sizeLimit;
   private final Set<PendingWrite> registeredWrites = ConcurrentHashMap.newKeySet();
   private final Deque<WriteBatch.Submission> submissions = new ArrayDeque<>();
-  private boolean isCommitting;
+  private final Deque<Flight> flights = new ArrayDeque<>();
+
+  /**
+   * An entry in flight was rejected or has an unknown outcome. Its writes may be replayed, and if it
+   * was applied after all, a replay on top of its successor would apply them again.
+   */
+  private boolean hasFailedFlight;
 
   WriteQueue(
       NamespaceGroup group, NamespaceState state, Replica replica, BatchSizeLimit sizeLimit) {
@@ -49,14 +73,9 @@ final class WriteQueue {
   /** Commits {@code write} in a batch. RETRY means that the copy changed before the commit. */
   AccessResponse submitWrite(PendingWrite write) throws IOException {
     WriteBatch.Submission submission = new WriteBatch.Submission(write, new CompletableFuture<>());
-    if (enqueue(submission) && commitBatch()) {
-      WorkerThreads.startTask(
-          () -> {
-            boolean hasMore = true;
-            while (hasMore) {
-              hasMore = commitBatch();
-            }
-          });
+    Flight flight = enqueue(submission);
+    if (flight != null) {
+      commitBatch(flight);
     }
     try {
       return submission.response().join();
@@ -65,23 +84,57 @@ final class WriteQueue {
     }
   }
 
-  /** Returns whether the caller is to commit. */
-  private synchronized boolean enqueue(WriteBatch.Submission submission) {
+  private synchronized @Nullable Flight enqueue(WriteBatch.Submission submission) {
     submissions.addLast(submission);
-    boolean wasIdle = !isCommitting;
-    isCommitting = true;
-    return wasIdle;
+    return tryStartFlight();
   }
 
-  /** Returns whether more writes are queued, in which case the caller is still to commit. */
-  private boolean commitBatch() {
+  /** The caller commits the result. It has no writes yet, because the gate may delay it. */
+  private synchronized @Nullable Flight tryStartFlight() {
+    hasFailedFlight &= !flights.isEmpty();
+    if (submissions.isEmpty() || !(flights.isEmpty() || canFollowFlights())) {
+      return null;
+    }
+    flights.addLast(new Flight());
+    return flights.getLast();
+  }
+
+  private boolean canFollowFlights() {
+    return !hasFailedFlight
+        && flights.getLast().entry != null
+        && flights.size() < MAX_BATCHES_IN_FLIGHT
+        && flights.stream().mapToLong(flight -> flight.sizeBytes).sum()
+            < sizeLimit.getMaxBytes(replica.getId(), System.nanoTime())
+        && canPipeline(submissions.getFirst());
+  }
+
+  /** A replay waits for the receipt of its earlier attempt. */
+  private boolean canPipeline(WriteBatch.Submission submission) {
+    ByteString requestId = submission.write().getRequest().getRequestId();
+    return submission.write().supportsPipelining()
+        && flights.stream()
+            .flatMap(flight -> flight.submissions.stream())
+            .noneMatch(earlier -> earlier.write().getRequest().getRequestId().equals(requestId));
+  }
+
+  private void startNextBatch() {
+    Flight next = tryStartFlight();
+    if (next != null) {
+      WorkerThreads.startTask(() -> commitBatch(next));
+    }
+  }
+
+  private void commitBatch(Flight flight) {
     replica.getWriteGate().beginBatch();
-    List<WriteBatch.Submission> batch = takeBatch();
+    List<NamespaceCommand.Write> predecessors = takeBatch(flight);
     long startNanos = System.nanoTime();
+    boolean isAccepted = false;
     try {
-      commitSubmissions(batch);
+      isAccepted =
+          commitSubmissions(flight.submissions, predecessors, entry -> recordProposal(flight, entry));
     } finally {
       replica.getWriteGate().endBatch();
+      endFlight(flight, isAccepted);
     }
     long endNanos = System.nanoTime();
     BackgroundScheduler.PROCESS.getClientLatency().recordCommit(endNanos - startNanos, endNanos);
@@ -92,43 +145,70 @@ final class WriteQueue {
         write.getDeadline().setKnownVersion(write.getRequest().getKnownVersion());
       }
     }
-    synchronized (this) {
-      isCommitting = !submissions.isEmpty();
-      return isCommitting;
-    }
+    startNextBatch();
   }
 
-  private void commitSubmissions(List<WriteBatch.Submission> batch) {
+  private void recordProposal(Flight flight, NamespaceCommand.Write entry) {
+    synchronized (this) {
+      flight.entry = entry;
+    }
+    startNextBatch();
+  }
+
+  /** The threads of accepted entries may get here in any order. */
+  private synchronized void endFlight(Flight flight, boolean isAccepted) {
+    hasFailedFlight |= !isAccepted;
+    while (isAccepted && flights.contains(flight) && !flights.getFirst().equals(flight)) {
+      flights.removeFirst();
+    }
+    flights.remove(flight);
+  }
+
+  private boolean commitSubmissions(
+      List<WriteBatch.Submission> batch,
+      List<NamespaceCommand.Write> predecessors,
+      Consumer<NamespaceCommand.Write> proposalListener) {
     try {
       // The write may have arrived before the group was forced.
       state.requireSealCheck();
-      new WriteBatch(replica, batch).commit(group, state.getRecords().getReceipts(replica.getId()));
+      return new WriteBatch(replica, batch, predecessors)
+          .commit(group, state.getRecords().getReceipts(replica.getId()), proposalListener);
     } catch (IOException | RuntimeException e) {
       if ((e instanceof ReplicaUnavailableException || e instanceof RetryableException)
           && batch.size() > 1) {
         // Nothing was proposed. A damaged chunk or a new policy must fail only the writes that it
         // affects.
-        batch.forEach(submission -> commitSubmissions(List.of(submission)));
+        batch.forEach(submission -> commitSubmissions(List.of(submission), List.of(), _ -> {}));
       } else {
         batch.forEach(submission -> submission.response().completeExceptionally(e));
       }
+      return false;
     }
   }
 
-  private synchronized List<WriteBatch.Submission> takeBatch() {
-    List<WriteBatch.Submission> batch = new ArrayList<>();
+  /** Fills {@code flight}, the last one, and returns the entries that it follows. */
+  private synchronized List<NamespaceCommand.Write> takeBatch(Flight flight) {
+    // A batch without predecessors is rejected unless it precedes whatever is still uncommitted.
+    List<NamespaceCommand.Write> predecessors =
+        hasFailedFlight
+            ? List.of()
+            : flights.stream().map(each -> each.entry).filter(Objects::nonNull).toList();
+    List<WriteBatch.Submission> batch = flight.submissions;
     long nowNanos = System.nanoTime();
     int maxBytes = sizeLimit.getMaxBytes(replica.getId(), nowNanos);
     long byteCount = 0;
     while (!submissions.isEmpty() && batch.size() < MAX_BATCH_WRITES) {
       int writeBytes = submissions.getFirst().write().getMaxBodyBytes();
-      if (byteCount + writeBytes > maxBytes && !batch.isEmpty()) {
+      if (!batch.isEmpty()
+          && (byteCount + writeBytes > maxBytes
+              || (!predecessors.isEmpty() && !canPipeline(submissions.getFirst())))) {
         break;
       }
       byteCount += writeBytes;
       batch.add(submissions.removeFirst());
     }
     sizeLimit.recordBatch(replica.getId(), byteCount, nowNanos);
-    return batch;
+    flight.sizeBytes = byteCount;
+    return predecessors;
   }
 }

@@ -130,6 +130,16 @@ public final class NamespaceGroup {
     return results;
   }
 
+  /** Like {@link #propose}; see {@link ReplicatedLog#proposeInOrder}. */
+  public CommandResult proposeInOrder(NamespaceCommand.Builder command, Runnable queueListener)
+      throws IOException {
+    reachFailpoint("storage.beforePropose.", command);
+    command.setTimeMillis(System.currentTimeMillis());
+    CommandResult result = getLog().proposeInOrder(command.build().toByteString(), queueListener);
+    reachFailpoint("storage.afterCommit.", command);
+    return result;
+  }
+
   private static void reachFailpoint(String prefix, NamespaceCommand.Builder command)
       throws IOException {
     Failpoints.reach(prefix + command.getOperationCase().name(), command.getCopy().getResourceId());

@@ -117,15 +117,17 @@ final class ChangeApplier {
     pendingChanges.clear();
   }
 
-  /** Validates {@code writes} against {@code version}. Returns empty if the store has another. */
-  Optional<List<WriteDecision>> decideWrites(long version, List<PreparedWrite> writes)
+  /** See {@link Replica#decideWrites}. */
+  Optional<List<WriteDecision>> decideWrites(long version, List<Change> precedingChanges, List<PreparedWrite> writes)
       throws IOException {
     applyLock.lock();
     try {
       // The handle of each prepared write keeps the store open.
       CopyStore store = catchUpStore();
-      return store.getVersionedDigest().version() == version
-          ? Optional.of(store.decideWrites(writes))
+      long missingCount = version - store.getVersionedDigest().version();
+      int count = precedingChanges.size();
+      return missingCount >= 0 && missingCount <= count
+          ? Optional.of(store.decideWritesAfter(precedingChanges.subList(count - (int) missingCount, count), writes))
           : Optional.empty();
     } finally {
       applyLock.unlock();

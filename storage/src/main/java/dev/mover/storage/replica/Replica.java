@@ -188,10 +188,13 @@ public final class Replica {
     }
   }
 
-  /** Validates {@code writes} against {@code version}. Returns empty if the store has another. */
-  public Optional<List<WriteDecision>> decideWrites(long version, List<PreparedWrite> writes)
+  /**
+   * Validates {@code writes} against {@code version}, the version of the last of {@code
+   * precedingChanges} if there are any. Returns empty unless those lead the store to it.
+   */
+  public Optional<List<WriteDecision>> decideWrites(long version, List<Change> precedingChanges, List<PreparedWrite> writes)
       throws IOException {
-    return applier.decideWrites(version, writes);
+    return applier.decideWrites(version, precedingChanges, writes);
   }
 
   /** Makes every change up to the current record durable. Waits for disk space if necessary. */

@@ -1,5 +1,7 @@
 package dev.mover.storage.spi;
 
+import com.google.common.base.Preconditions;
+import dev.mover.protocol.Change;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,6 +27,16 @@ public interface ClientAccess {
    * @throws RetryableException if a write must be prepared again, or decided alone
    */
   List<WriteDecision> decideWrites(List<PreparedWrite> writes) throws IOException;
+
+  /**
+   * Like {@link #decideWrites}, against the state that {@code uncommittedChanges} would produce.
+   * Those follow the current version. All {@linkplain PreparedWrite#supportsPipelining support} it.
+   */
+  default List<WriteDecision> decideWritesAfter(
+      List<Change> uncommittedChanges, List<PreparedWrite> writes) throws IOException {
+    Preconditions.checkArgument(uncommittedChanges.isEmpty(), "the store does not pipeline writes");
+    return decideWrites(writes);
+  }
 
   /**
    * Serves a client's read from a state no older than the one at the call.

@@ -30,6 +30,11 @@ public interface PreparedWrite extends AutoCloseable {
     return false;
   }
 
+  /** Returns whether {@link CopyStore#decideWritesAfter} takes the write, and its change. */
+  default boolean supportsPipelining() {
+    return false;
+  }
+
   @Override
   void close();
 }

@@ -5,62 +5,26 @@ import java.time.Duration;
 /**
  * Decides how long queued writes wait for others to join their batch. Not thread-safe.
  *
- * <p>Storage commits one entry of a volume at a time. If a client replaces each acknowledged write
- * at once, small batches in flight together would each wait for two commits. Its writes therefore
- * wait for the batch in flight, and then briefly for the replacements. Sparse writes of other
- * clients are sent at once, so that they are at the leader when the previous commit ends.
+ * <p>A client with a deep queue gets two batches, so that one is received and decided while the
+ * other is committed. More would multiply the calls and the syncs. Other writes are sent at once.
  */
 final class GatherPolicy {
-  private static final long MAX_IN_FLIGHT_WAIT_NANOS = Duration.ofMillis(10).toNanos();
+  /** A client replaces the writes of an acknowledged batch within this time. */
+  static final Duration MAX_WAIT = Duration.ofMillis(1);
 
-  /** A write that follows an acknowledgement within this time counts as its replacement. */
-  private static final long MAX_REFILL_WAIT_NANOS = Duration.ofMillis(2).toNanos();
+  /** With at most this many outstanding writes, none waits. */
+  private static final int MAX_SHALLOW_DEPTH = 4;
 
-  /** More concurrent writes are always gathered, because a busy host delays replacements. */
-  private static final int MAX_SPARSE_WRITE_COUNT = 4;
+  private int depth;
 
-  private boolean clientReplacesWrites = true;
-  private boolean awaitingReplacement;
-  private int expectedWriteCount;
-  private long completionNanos;
-  private long deadlineNanos;
-
-  GatherPolicy(long nowNanos) {
-    deadlineNanos = nowNanos;
+  boolean isBatchComplete(int queuedWriteCount, int inFlightWriteCount) {
+    int currentDepth = Math.max(depth, queuedWriteCount + inFlightWriteCount);
+    return currentDepth <= MAX_SHALLOW_DEPTH || queuedWriteCount >= currentDepth / 2;
   }
 
-  boolean isBatchComplete(int queuedWriteCount, int inFlightBatchCount) {
-    boolean isSparse =
-        Math.max(expectedWriteCount, queuedWriteCount + inFlightBatchCount)
-            <= MAX_SPARSE_WRITE_COUNT;
-    return (isSparse && !clientReplacesWrites)
-        || (inFlightBatchCount == 0 && queuedWriteCount >= expectedWriteCount);
-  }
-
-  /** Returns the time at which an incomplete batch is sent. */
-  long getDeadlineNanos() {
-    return deadlineNanos;
-  }
-
-  void recordArrival(long nowNanos) {
-    if (awaitingReplacement) {
-      awaitingReplacement = false;
-      clientReplacesWrites = nowNanos - completionNanos <= MAX_REFILL_WAIT_NANOS;
-    }
-  }
-
-  void recordSend(long nowNanos) {
-    deadlineNanos = nowNanos + MAX_IN_FLIGHT_WAIT_NANOS;
-  }
-
-  void recordCompletion(long nowNanos) {
-    completionNanos = nowNanos;
-    awaitingReplacement = true;
-  }
-
-  /** Follows the completion of the last batch in flight, which took {@code latencyNanos}. */
-  void startRefill(int writeCount, long latencyNanos) {
-    expectedWriteCount = writeCount;
-    deadlineNanos = completionNanos + Math.min(latencyNanos / 2, MAX_REFILL_WAIT_NANOS);
+  /** {@code outstandingWriteCount} includes the writes of the batch that has completed. */
+  void recordCompletion(int outstandingWriteCount) {
+    // The replacements of the previous batch may not have arrived yet.
+    depth = Math.max(outstandingWriteCount, depth - Math.ceilDiv(depth, 8));
   }
 }

@@ -68,11 +68,12 @@ final class WriteBatcher {
   private final Queue<QueuedWrite> queue = new ArrayDeque<>();
   private final Lock lock = new ReentrantLock();
   private final Condition batchReady = lock.newCondition();
-  private final GatherPolicy gathering = new GatherPolicy(System.nanoTime());
+  private final GatherPolicy gathering = new GatherPolicy();
   private long queuedBytes;
   private int senderCount;
   private int maxSenderCount = MAX_BATCHES_IN_FLIGHT;
   private int inFlightBatchCount;
+  private int inFlightWriteCount;
 
   WriteBatcher(WriteSession session) {
     this(session, new WriteBatcher(session, null));
@@ -116,7 +117,6 @@ final class WriteBatcher {
     lock.lock();
     try {
       queue.add(write);
-      gathering.recordArrival(write.queuedNanos);
       queuedBytes += write.write.data().size();
       if (senderCount == inFlightBatchCount) {
         startSender();
@@ -144,7 +144,7 @@ final class WriteBatcher {
 
   private boolean isBatchReady() {
     return queuedBytes >= BULK_BATCH_BYTES
-        || gathering.isBatchComplete(queue.size(), inFlightBatchCount);
+        || gathering.isBatchComplete(queue.size(), inFlightWriteCount);
   }
 
   private void sendNextBatch() {
@@ -242,11 +242,9 @@ final class WriteBatcher {
     lock.lock();
     try {
       maxSenderCount = latencyNanos > SLOW_BATCH_LATENCY.toNanos() ? 1 : MAX_BATCHES_IN_FLIGHT;
-      gathering.recordCompletion(System.nanoTime());
-      if (--inFlightBatchCount == 0) {
-        gathering.startRefill(writeCount + queue.size(), latencyNanos);
-        batchReady.signal();
-      }
+      gathering.recordCompletion(inFlightWriteCount + queue.size());
+      inFlightWriteCount -= writeCount;
+      inFlightBatchCount--;
       if (--senderCount == inFlightBatchCount && !queue.isEmpty()) {
         startSender();
       }
@@ -274,7 +272,7 @@ final class WriteBatcher {
         queuedBytes -= batch.getLast().write.data().size();
       }
       inFlightBatchCount++;
-      gathering.recordSend(System.nanoTime());
+      inFlightWriteCount += batch.size();
       if (!queue.isEmpty()) {
         startSender();
       }
@@ -291,7 +289,7 @@ final class WriteBatcher {
   /** Returns false if the senders exceed their limit. At most one waits, and for a queued write. */
   private boolean awaitBatch() {
     while (senderCount <= getSenderLimit()) {
-      long remainingNanos = gathering.getDeadlineNanos() - System.nanoTime();
+      long remainingNanos = queue.element().queuedNanos + GatherPolicy.MAX_WAIT.toNanos() - System.nanoTime();
       if (remainingNanos <= 0 || isBatchReady()) {
         return true;
       }

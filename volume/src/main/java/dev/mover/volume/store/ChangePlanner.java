@@ -32,6 +32,9 @@ final class ChangePlanner {
 
   private final List<ChunkRun> plannedRuns = new ArrayList<>();
 
+  /** The first of {@link #plannedRuns}, which {@link #hashPages} shows only where it has pages. */
+  private final List<ChunkRun> uncommittedRuns = new ArrayList<>();
+
   private Digest digest;
   private long allocatedChunkCount;
 
@@ -39,6 +42,14 @@ final class ChangePlanner {
     this.files = files;
     digest = state.digest();
     allocatedChunkCount = state.allocatedChunkCount();
+  }
+
+  /** Takes a change that the replica has not applied. Precedes {@link #planChange}. */
+  void addUncommittedChange(VolumeChange change) {
+    uncommittedRuns.addAll(change.getRunsList());
+    plannedRuns.addAll(change.getRunsList());
+    digest = Digest.fromBytes(change.getDigest());
+    allocatedChunkCount = change.getAllocatedChunkCount();
   }
 
   /** Returns the body of the change, which is empty for an empty batch. */
@@ -77,12 +88,7 @@ final class ChangePlanner {
     int group = range.getFirstGroup();
     while (group <= range.getLastGroup()) {
       ChunkRange part = range.intersectGroup(group);
-      byte[] newHashes = new byte[(int) part.getCount() * ChunkHashes.HASH_BYTES];
-      if (!zeroing) {
-        int offset = (int) (part.start() - range.start()) * ChunkHashes.HASH_BYTES;
-        run.getHashes().substring(offset, offset + newHashes.length).copyTo(newHashes, 0);
-      }
-      byte[] oldHashes = replaceHashes(part, newHashes);
+      byte[] oldHashes = replaceHashes(part, getNewHashes(run, part));
       replacesData |= ChunkHashes.countAllocated(oldHashes) > 0;
       if (!zeroing) {
         previousHashes = previousHashes.concat(ChunkHashes.toPrefixes(oldHashes));
@@ -118,15 +124,44 @@ final class ChangePlanner {
   private byte[] getHashPage(int group) throws IOException {
     byte[] page = hashPages.get(group);
     if (page == null) {
-      return files.readHashPage(group);
+      return readUncommittedPage(group);
     }
     return page.length == 0 ? new byte[ChunkHashes.PAGE_BYTES] : page;
   }
 
+  private byte[] readUncommittedPage(int group) throws IOException {
+    byte[] page = files.readHashPage(group);
+    for (ChunkRun run : uncommittedRuns) {
+      ChunkRange part = ChunkRange.ofRun(run).intersectGroup(group);
+      if (part.getCount() > 0) {
+        byte[] hashes = getNewHashes(run, part);
+        System.arraycopy(hashes, 0, page, ChunkHashes.getPageOffset(part.start()), hashes.length);
+      }
+    }
+    return page;
+  }
+
+  private static byte[] getNewHashes(ChunkRun run, ChunkRange part) {
+    byte[] hashes = new byte[(int) part.getCount() * ChunkHashes.HASH_BYTES];
+    if (!run.getData().isEmpty()) {
+      int offset = (int) (part.start() - run.getStartChunk()) * ChunkHashes.HASH_BYTES;
+      run.getHashes().substring(offset, offset + hashes.length).copyTo(hashes, 0);
+    }
+    return hashes;
+  }
+
   private int findNextGroup(int group) throws IOException {
-    return Math.min(
-        files.findNextGroup(group),
-        Objects.requireNonNullElse(hashPages.ceilingKey(group), Integer.MAX_VALUE));
+    int next =
+        Math.min(
+            files.findNextGroup(group),
+            Objects.requireNonNullElse(hashPages.ceilingKey(group), Integer.MAX_VALUE));
+    for (ChunkRun run : uncommittedRuns) {
+      ChunkRange range = ChunkRange.ofRun(run);
+      if (!run.getData().isEmpty() && range.getLastGroup() >= group) {
+        next = Math.min(next, Math.max(group, range.getFirstGroup()));
+      }
+    }
+    return next;
   }
 
   private ChunkRun mergeChunk(BlockWrite write) throws IOException {

@@ -45,6 +45,11 @@ record PreparedBatch(List<PreparedBatch.Step> steps, int maxBodyBytes, boolean n
   }
 
   @Override
+  public boolean supportsPipelining() {
+    return true;
+  }
+
+  @Override
   public void close() {}
 
   private static void addSteps(BlockWrite write, ChunkHasher hasher, List<Step> steps) {

@@ -181,9 +181,20 @@ final class VolumeCopyStore implements CopyStore {
 
   @Override
   public List<WriteDecision> decideWrites(List<PreparedWrite> writes) throws IOException {
+    return decideWritesAfter(List.of(), writes);
+  }
+
+  @Override
+  public List<WriteDecision> decideWritesAfter(
+      List<Change> uncommittedChanges, List<PreparedWrite> writes) throws IOException {
     return replica.readLocked(
         () -> {
           ChangePlanner planner = new ChangePlanner(files, replica.getState());
+          for (Change change : uncommittedChanges) {
+            if (!change.getBody().isEmpty()) {
+              planner.addUncommittedChange(parseChange(change.getBody()));
+            }
+          }
           List<WriteDecision> decisions = new ArrayList<>(writes.size());
           for (PreparedWrite write : writes) {
             decisions.add(

@@ -5,43 +5,38 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class GatherPolicyTest {
-  private static final long MILLISECOND_NANOS = 1_000_000;
-
-  private final GatherPolicy policy = new GatherPolicy(0);
+  private final GatherPolicy policy = new GatherPolicy();
 
   @Test
-  void replacementsOfAcknowledgedWritesFormOneBatch() {
-    policy.recordCompletion(0);
-    policy.startRefill(32, 3 * MILLISECOND_NANOS);
-    policy.recordArrival(MILLISECOND_NANOS);
+  void deepQueueFormsTwoBatches() {
+    policy.recordCompletion(32);
 
-    assertThat(policy.isBatchComplete(31, 0)).isFalse();
-    assertThat(policy.isBatchComplete(32, 1)).isFalse();
-    assertThat(policy.isBatchComplete(32, 0)).isTrue();
-    assertThat(policy.getDeadlineNanos()).isEqualTo(3 * MILLISECOND_NANOS / 2);
+    assertThat(policy.isBatchComplete(15, 0)).isFalse();
+    assertThat(policy.isBatchComplete(15, 16)).isFalse();
+    assertThat(policy.isBatchComplete(16, 16)).isTrue();
   }
 
   @Test
   void deepQueueIsGatheredAlthoughItsReplacementsAreLate() {
-    policy.recordCompletion(0);
-    policy.startRefill(32, 20 * MILLISECOND_NANOS);
-    policy.recordArrival(5 * MILLISECOND_NANOS);
+    policy.recordCompletion(32);
+    policy.recordCompletion(16);
 
-    assertThat(policy.isBatchComplete(1, 1)).isFalse();
+    assertThat(policy.isBatchComplete(8, 0)).isFalse();
   }
 
   @Test
-  void independentWritesDoNotWaitUntilTheClientReplacesOne() {
-    policy.recordCompletion(0);
-    policy.startRefill(1, 20 * MILLISECOND_NANOS);
-    policy.recordArrival(10 * MILLISECOND_NANOS);
-    policy.recordSend(10 * MILLISECOND_NANOS);
-    policy.recordArrival(11 * MILLISECOND_NANOS);
-    assertThat(policy.isBatchComplete(1, 1)).isTrue();
+  void writesOfAShallowQueueDoNotWait() {
+    assertThat(policy.isBatchComplete(1, 3)).isTrue();
+    assertThat(policy.isBatchComplete(1, 4)).isFalse();
+  }
 
-    policy.recordCompletion(30 * MILLISECOND_NANOS);
-    policy.recordArrival(31 * MILLISECOND_NANOS);
+  @Test
+  void writesNoLongerWaitSoonAfterABurst() {
+    policy.recordCompletion(32);
+    for (int count = 0; count < 16; count++) {
+      policy.recordCompletion(1);
+    }
 
-    assertThat(policy.isBatchComplete(1, 1)).isFalse();
+    assertThat(policy.isBatchComplete(1, 0)).isTrue();
   }
 }

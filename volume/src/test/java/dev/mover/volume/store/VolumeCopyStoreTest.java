@@ -132,6 +132,31 @@ class VolumeCopyStoreTest extends TemporaryDirectoryTest {
     }
   }
 
+  @Property(tries = 30, seed = "7")
+  void decisionOnTopOfUncommittedChangesEqualsThatAfterTheirCommit(@ForAll long seed)
+      throws IOException {
+    Random random = new Random(seed);
+    VolumeModel model = new VolumeModel(SIZE_BYTES);
+    try (TestVolume current = TestVolume.create(directory.resolve("current"), SIZE_BYTES);
+        TestVolume lagging = TestVolume.create(directory.resolve("lagging"), SIZE_BYTES)) {
+      List<Change> uncommitted = new ArrayList<>();
+      for (int round = 0; round < 20; round++) {
+        List<BlockWrite> batch = model.generateBatch(random);
+        PreparedWrite prepared =
+            lagging.prepareWrite(TestVolume.encodeBody(body -> BlockWrite.writeBatch(batch, body)));
+        ByteString body =
+            lagging.getStore().decideWritesAfter(uncommitted, List.of(prepared)).getFirst().body();
+
+        uncommitted.addAll(current.writeBatches(List.of(batch)));
+
+        assertThat(body).isEqualTo(uncommitted.getLast().getBody());
+        while (uncommitted.size() > random.nextInt(8)) {
+          lagging.applyChange(uncommitted.removeFirst());
+        }
+      }
+    }
+  }
+
   @Example
   void onlyTheFirstChangeToANewReplicaNeedsASync() throws IOException {
     try (TestVolume volume = TestVolume.create(directory, SIZE_BYTES)) {

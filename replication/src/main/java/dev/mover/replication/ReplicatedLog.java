@@ -74,6 +74,12 @@ public interface ReplicatedLog<R> extends Closeable {
   void requestCommits();
 
   /**
+   * Waits until this member's own log holds every entry that it has begun to apply. A leader applies
+   * an entry as soon as any majority has synced it.
+   */
+  void flushAppliedEntries();
+
+  /**
    * Passes the applied commands of the entries above {@code afterIndex} to {@code consumer}, in
    * order. Throws if one of them is no longer retained. Works on any member.
    */

@@ -40,14 +40,6 @@ public interface ReplicatedStateMachine<R> {
    */
   R apply(long index, ByteString command) throws IOException;
 
-  /**
-   * Returns whether this member's own log must hold {@code command} durably before {@link #apply}.
-   * Otherwise a leader applies a command as soon as any majority has synced it.
-   */
-  default boolean needsLocalFlush(ByteString command) throws IOException {
-    return false;
-  }
-
   /** Captures the state after every command up to {@code index}. */
   Checkpoint beginCheckpoint(long index) throws IOException;
 

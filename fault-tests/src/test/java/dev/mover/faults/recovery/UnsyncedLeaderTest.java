@@ -7,13 +7,15 @@ import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
 import java.io.IOException;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class UnsyncedLeaderTest extends RecoveryTestBase {
   /** After a power loss, nothing would explain a write that is in the image but not in the log. */
-  @Test
-  void leaderWritesNoImageAheadOfItsOwnLog() throws IOException {
-    TestResource volume = createResource(Kind.VOLUME, source, 4096);
+  @ParameterizedTest
+  @ValueSource(ints = {4096, MEBIBYTE})
+  void leaderWritesNoImageAheadOfItsOwnLog(int sizeBytes) throws IOException {
+    TestResource volume = createResource(Kind.VOLUME, source, sizeBytes);
     awaitCompleteReplicas(volume, source);
     String leaderId = source.awaitLeader();
     Path replica = locateReplica(volume, leaderId);
@@ -22,6 +24,10 @@ final class UnsyncedLeaderTest extends RecoveryTestBase {
 
     ((TestVolume) volume).overwriteFirstExtent();
     volume.assertContent();
+    for (String followerId : source.getPeerIds(leaderId)) {
+      Path followerReplica = getDataDirectory(followerId).resolve(getDataDirectory(leaderId).relativize(replica));
+      waitUntil(followerId + " has written its image", () -> volume.isReplicaComplete(followerReplica));
+    }
 
     assertThat(readImageStart(replica)).isEqualTo(image);
   }

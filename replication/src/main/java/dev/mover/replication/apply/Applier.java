@@ -61,6 +61,7 @@ public final class Applier<R> implements Closeable {
   private volatile LogPosition loadedPosition;
   private volatile int applyingTerm;
   private volatile long applyingIndex;
+  private volatile @Nullable StoredEntry unflushedEntry;
   private volatile long applyStartNanos;
   private volatile boolean isBehindLeaderLog;
   private volatile boolean isTransferring;
@@ -172,6 +173,14 @@ public final class Applier<R> implements Closeable {
     }
   }
 
+  /** See {@link ReplicatedLog#flushAppliedEntries}. Any thread may call it. */
+  public void flushAppliedEntries() {
+    StoredEntry entry = unflushedEntry;
+    if (entry != null && !entry.isFlushed()) {
+      context.lifecycle().writeLog(() -> context.store().flushThrough(entry));
+    }
+  }
+
   public void awaitApplied(long index, Duration timeout) throws IOException {
     if (appliedIndex < index) {
       Futures.awaitResult(registerWaiter(index), timeout, "waiting for log index " + index);
@@ -255,15 +264,12 @@ public final class Applier<R> implements Closeable {
     }
     applyStartNanos = System.nanoTime();
     applyingIndex = index;
+    unflushedEntry = entry.isFlushed() ? null : entry;
     List<R> results = new ArrayList<>();
     if (!entry.isMembershipChange()) {
       Failpoints.reach("log.apply");
       ByteString body = entry.readBody();
       for (ByteString command : Batches.decodeCommands(body)) {
-
-        if (!entry.isFlushed() && stateMachine.needsLocalFlush(command)) {
-          context.lifecycle().writeLog(() -> context.store().flushThrough(entry));
-        }
         results.add(stateMachine.apply(index, command));
       }
       checkpointer.addAppliedBytes(body.size());

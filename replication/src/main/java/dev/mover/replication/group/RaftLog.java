@@ -329,6 +329,11 @@ public final class RaftLog<R> implements ReplicatedLog<R> {
   }
 
   @Override
+  public void flushAppliedEntries() {
+    applier.flushAppliedEntries();
+  }
+
+  @Override
   public void requestCheckpoint() {
     applier.requestCheckpoint();
   }

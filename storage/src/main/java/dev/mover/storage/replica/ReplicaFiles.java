@@ -23,7 +23,7 @@ import dev.mover.storage.spi.ResourceStore;
 import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SavedReplicas;
 import dev.mover.storage.spi.SnapshotSource;
-import dev.mover.storage.spi.SpaceAccount;
+import dev.mover.storage.spi.WriteBackGate;
 import dev.mover.storage.spi.VersionedDigest;
 import dev.mover.storage.spi.WriteBuffer;
 import java.io.IOException;
@@ -527,18 +527,19 @@ final class ReplicaFiles {
   }
 
   private void setStore(CopyStore openStore) {
-    openStore.setSpaceAccount(
-        new SpaceAccount() {
+    openStore.setWriteBackGate(
+        new WriteBackGate() {
           @Override
           public void addPendingBytes(long byteCount) {
             context.diskSpace().addUnflushedUsage(byteCount, 0);
           }
 
           @Override
-          public void checkAllocation(long byteCount) throws InsufficientSpaceException {
-            if (!hasSpaceToFlush(openStore, byteCount)) {
+          public void admitWrite(long allocationBytes) throws InsufficientSpaceException {
+            if (allocationBytes > 0 && !hasSpaceToFlush(openStore, allocationBytes)) {
               throw new InsufficientSpaceException(NO_SPACE_REASON);
             }
+            context.log().flushAppliedEntries();
           }
         });
     store = openStore;

@@ -36,7 +36,7 @@ public interface CopyStore extends ClientAccess, ReplicaChecks, ReplicaRepairs, 
   void apply(Change change, PayloadFiles payloads) throws IOException;
 
   /** Precedes the first {@link #apply}. A store that writes only in {@link #flush} ignores it. */
-  default void setSpaceAccount(SpaceAccount account) {}
+  default void setWriteBackGate(WriteBackGate newGate) {}
 
   /**
    * Makes every change applied before the call durable. It never overwrites a value on disk that

@@ -273,17 +273,6 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     return result;
   }
 
-  /**
-   * A volume is written in place. After a power loss, only the log tells an interrupted write from
-   * that of another program.
-   */
-  @Override
-  public boolean needsLocalFlush(ByteString bytes) throws IOException {
-    NamespaceCommand command = parseWithoutCopying(bytes);
-    return Copies.getChanges(command).stream().anyMatch(change -> !change.getBody().isEmpty())
-        && records.getRecord(command.getCopy()).getSpec().getKind() == ResourceKind.VOLUME;
-  }
-
   @Override
   public boolean ensurePayloads(long index, ByteString bytes) {
     diskSpace.expectBytes(bytes.size());

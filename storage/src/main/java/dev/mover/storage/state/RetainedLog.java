@@ -50,6 +50,13 @@ public final class RetainedLog implements ChangeLog {
     }
   }
 
+  @Override
+  public void flushAppliedEntries() {
+    if (group.isLogStarted()) {
+      group.getLog().flushAppliedEntries();
+    }
+  }
+
   private static final class ChangeFilter
       implements CheckpointFormat.CopyConsumer, ReplicatedLog.CommandConsumer {
     private final ChangeConsumer consumer;

@@ -18,7 +18,7 @@ import dev.mover.storage.spi.ReadFallback;
 import dev.mover.storage.spi.ResourceStore;
 import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SnapshotSource;
-import dev.mover.storage.spi.SpaceAccount;
+import dev.mover.storage.spi.WriteBackGate;
 import dev.mover.storage.spi.UnsyncedReplica;
 import dev.mover.storage.spi.VersionedDigest;
 import dev.mover.storage.spi.WriteBuffer;
@@ -143,7 +143,7 @@ public final class FakeResourceStore implements ResourceStore {
   private final class FakeCopyStore implements CopyStore {
     private final AtomicLong pendingBytes = new AtomicLong();
     private volatile long version;
-    private volatile SpaceAccount spaceAccount = SpaceAccount.UNLIMITED;
+    private volatile WriteBackGate gate = WriteBackGate.OPEN;
 
     FakeCopyStore(long version) {
       this.version = version;
@@ -177,7 +177,7 @@ public final class FakeResourceStore implements ResourceStore {
     @Override
     public void flush() throws IOException {
       flushHook.run();
-      spaceAccount.checkAllocation(pendingBytes.get());
+      gate.admitWrite(pendingBytes.get());
       pendingBytes.set(0);
     }
 
@@ -199,8 +199,8 @@ public final class FakeResourceStore implements ResourceStore {
     }
 
     @Override
-    public void setSpaceAccount(SpaceAccount account) {
-      spaceAccount = account;
+    public void setWriteBackGate(WriteBackGate newGate) {
+      gate = newGate;
     }
 
     @Override

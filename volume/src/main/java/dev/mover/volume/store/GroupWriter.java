@@ -42,9 +42,7 @@ final class GroupWriter {
   /** {@code groups} are ascending. If {@code isPaced}, each run waits for the scheduler. */
   void writeGroups(List<PendingGroup> groups, boolean isPaced) throws IOException {
     long allocationBytes = groups.stream().mapToLong(PendingGroup::getAllocationBytes).sum();
-    if (allocationBytes > 0) {
-      files.getPendingChanges().getSpaceAccount().checkAllocation(allocationBytes);
-    }
+    files.getPendingChanges().getWriteBackGate().admitWrite(allocationBytes);
     List<OverwriteGuard.Expectation> runs = listRuns(groups);
     for (int index = 0; isPaced && index < runs.size(); index++) {
       BackgroundScheduler.PROCESS.awaitLogWrite(

@@ -9,7 +9,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
-import dev.mover.storage.spi.SpaceAccount;
+import dev.mover.storage.spi.WriteBackGate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -36,7 +36,7 @@ final class PendingChanges {
   /** The latest runs that the dirty marker has not recorded. */
   private final Deque<DirtyMarker.Intent> intents = new ArrayDeque<>(0);
 
-  private SpaceAccount spaceAccount = SpaceAccount.UNLIMITED;
+  private WriteBackGate gate = WriteBackGate.OPEN;
   private long allocationBytes;
   private volatile long heapBytes;
 
@@ -45,14 +45,14 @@ final class PendingChanges {
     return Caching.forClientAccess(ChunkRange.ofRun(run)).isDirect();
   }
 
-  synchronized void setSpaceAccount(SpaceAccount account) {
-    spaceAccount.addPendingBytes(-allocationBytes);
-    spaceAccount = account;
-    spaceAccount.addPendingBytes(allocationBytes);
+  synchronized void setWriteBackGate(WriteBackGate newGate) {
+    gate.addPendingBytes(-allocationBytes);
+    gate = newGate;
+    gate.addPendingBytes(allocationBytes);
   }
 
-  synchronized SpaceAccount getSpaceAccount() {
-    return spaceAccount;
+  synchronized WriteBackGate getWriteBackGate() {
+    return gate;
   }
 
   long getHeapBytes() {
@@ -242,7 +242,7 @@ final class PendingChanges {
       countModifiedGroup();
       heapBytes += addedHeapBytes;
       allocationBytes += addedAllocationBytes;
-      spaceAccount.addPendingBytes(addedAllocationBytes);
+      gate.addPendingBytes(addedAllocationBytes);
       MemoryBudget.PROCESS.addUsage(MemoryPool.VOLUME_WRITEBACK, addedHeapBytes);
     }
 

@@ -22,7 +22,7 @@ import dev.mover.storage.spi.ProgressListener;
 import dev.mover.storage.spi.ReadFallback;
 import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SnapshotSource;
-import dev.mover.storage.spi.SpaceAccount;
+import dev.mover.storage.spi.WriteBackGate;
 import dev.mover.storage.spi.VersionedDigest;
 import dev.mover.storage.spi.WriteBuffer;
 import dev.mover.storage.spi.WriteDecision;
@@ -91,8 +91,8 @@ final class VolumeCopyStore implements CopyStore {
   }
 
   @Override
-  public void setSpaceAccount(SpaceAccount account) {
-    files.getPendingChanges().setSpaceAccount(account);
+  public void setWriteBackGate(WriteBackGate newGate) {
+    files.getPendingChanges().setWriteBackGate(newGate);
   }
 
   @Override

@@ -12,7 +12,7 @@ import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.runtime.time.Conditions;
 import dev.mover.storage.spi.InsufficientSpaceException;
-import dev.mover.storage.spi.SpaceAccount;
+import dev.mover.storage.spi.WriteBackGate;
 import dev.mover.volume.BlockWrite;
 import dev.mover.volume.TestVolume;
 import java.io.IOException;
@@ -38,7 +38,7 @@ final class WriteBackTest {
   private static final int SIZE_BYTES = 4 * GROUP_BYTES + 512;
   private static final MemoryPool POOL = MemoryPool.VOLUME_WRITEBACK;
 
-  private static final class FakeAccount implements SpaceAccount {
+  private static final class FakeGate implements WriteBackGate {
     final AtomicLong pendingBytes = new AtomicLong();
     volatile boolean isFull;
 
@@ -48,14 +48,14 @@ final class WriteBackTest {
     }
 
     @Override
-    public void checkAllocation(long byteCount) throws InsufficientSpaceException {
-      if (isFull) {
+    public void admitWrite(long allocationBytes) throws InsufficientSpaceException {
+      if (isFull && allocationBytes > 0) {
         throw new InsufficientSpaceException("the disk is full");
       }
     }
   }
 
-  private final FakeAccount account = new FakeAccount();
+  private final FakeGate gate = new FakeGate();
   private final VolumeModel model = new VolumeModel(SIZE_BYTES);
   @TempDir Path directory;
   private TestVolume volume;
@@ -65,14 +65,14 @@ final class WriteBackTest {
   void createReplica() throws IOException {
     volume = TestVolume.create(directory, SIZE_BYTES);
     volume.getStore().flush();
-    volume.getStore().setSpaceAccount(account);
+    volume.getStore().setWriteBackGate(gate);
   }
 
   @AfterEach
   void closeReplica() {
     addOtherUsage(-otherUsageBytes);
     volume.getStore().close();
-    assertThat(account.pendingBytes).hasValue(0);
+    assertThat(gate.pendingBytes).hasValue(0);
   }
 
   @Test
@@ -86,12 +86,12 @@ final class WriteBackTest {
       assertThat(Files.readAllBytes(directory.resolve(name))).containsOnly(0);
     }
     assertThat(DirtyMarker.isPresent(directory)).isFalse();
-    assertThat(account.pendingBytes).hasValue(2L * CHUNK_BYTES);
+    assertThat(gate.pendingBytes).hasValue(2L * CHUNK_BYTES);
 
     volume.getStore().flush();
 
     assertThat(readStoredByte(CHUNK_BYTES)).isEqualTo(100);
-    assertThat(account.pendingBytes).hasValue(0);
+    assertThat(gate.pendingBytes).hasValue(0);
   }
 
   @Test
@@ -117,7 +117,7 @@ final class WriteBackTest {
   void readsAreRightWhileTheDiskIsFullAtRandomTimes(int seed) throws IOException {
     Random random = new Random(seed);
     for (int round = 0; round < 60; round++) {
-      account.isFull = random.nextInt(3) > 0;
+      gate.isFull = random.nextInt(3) > 0;
       model.writeRandomBatches(volume, random, 2);
       int offset = random.nextInt(SIZE_BYTES);
       model.assertRangeMatches(volume, offset, 1 + random.nextInt(SIZE_BYTES - offset));
@@ -125,7 +125,7 @@ final class WriteBackTest {
         model.assertMatches(volume);
       }
     }
-    account.isFull = false;
+    gate.isFull = false;
     volume.getStore().flush();
     volume.getStore().close();
 
@@ -160,12 +160,12 @@ final class WriteBackTest {
 
   @Test
   void fullDiskFailsAFlushOnlyUntilSpaceReturns() throws IOException {
-    account.isFull = true;
+    gate.isFull = true;
     volume.write(createWrite(0, CHUNK_BYTES, 1));
     assertThatThrownBy(volume.getStore()::flush).isInstanceOf(InsufficientSpaceException.class);
     volume.write(createWrite(1, 1, 2));
 
-    account.isFull = false;
+    gate.isFull = false;
     volume.getStore().flush();
 
     assertThat(Files.readAllBytes(directory.resolve("data"))).startsWith(1, 2, 1);
@@ -173,7 +173,7 @@ final class WriteBackTest {
 
   @Test
   void changeIsRefusedWhileAFullDiskKeepsThePoolOverItsLimit() throws IOException {
-    account.isFull = true;
+    gate.isFull = true;
     volume.write(createWrite(0, CHUNK_BYTES, 1));
     addOtherUsage(MemoryBudget.PROCESS.getLimitBytes(POOL));
 
@@ -187,7 +187,7 @@ final class WriteBackTest {
       withExceptions = InsufficientSpaceException.class,
       value = "trim-blocks-reads-of-full-volume")
   void committedWriteIsReadWhileAFullDiskKeepsThePoolOverItsLimit() throws IOException {
-    account.isFull = true;
+    gate.isFull = true;
     addOtherUsage(2 * MemoryBudget.PROCESS.getLimitBytes(POOL));
 
     volume.write(createWrite(0, CHUNK_BYTES, 2));
@@ -199,10 +199,10 @@ final class WriteBackTest {
   void replicaIsRedoneAndReadOnAFullDiskAfterACrash() throws IOException {
     List<Change> changes = new ArrayList<>(model.writeRandomBatches(volume, new Random(6), 8));
     volume.close();
-    account.isFull = true;
+    gate.isFull = true;
 
     volume = TestVolume.open(directory, SIZE_BYTES);
-    volume.getStore().setSpaceAccount(account);
+    volume.getStore().setWriteBackGate(gate);
     for (Change change : changes) {
       volume.applyChange(change);
     }
@@ -241,7 +241,7 @@ final class WriteBackTest {
   }
 
   private void awaitWriteBack() {
-    Conditions.waitUntil(() -> account.pendingBytes.get() == 0, Duration.ofMinutes(1));
+    Conditions.waitUntil(() -> gate.pendingBytes.get() == 0, Duration.ofMinutes(1));
   }
 
   private void addOtherUsage(long byteCount) {

@@ -100,6 +100,12 @@ final class TestVolume implements TestResource {
     }
   }
 
+  /** Writes one chunk that shares no group with an earlier write. */
+  synchronized void writeDistantData() throws IOException {
+    nextOffset += MAX_EXTENT_BYTES;
+    writeData(4096);
+  }
+
   /** Replaces the data of the first write with other random data. */
   synchronized void overwriteFirstExtent() throws IOException {
     byte[] data = acknowledgedExtents.get(0L);

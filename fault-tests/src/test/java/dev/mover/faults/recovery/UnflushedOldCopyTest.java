@@ -14,11 +14,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** A repository's old copy is swept while its last pushes are only in the log and in memory. */
+/** An old copy is swept while its last writes are only in the log and in memory. */
 final class UnflushedOldCopyTest extends RecoveryTestBase {
-  private record OldCopy(TestResource repository, List<Path> replicas, String movePath) {}
+  private record OldCopy(TestResource resource, List<Path> replicas, String movePath) {}
 
   @Override
   Settings createSettings() {
@@ -26,14 +26,14 @@ final class UnflushedOldCopyTest extends RecoveryTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void modifiedCopyDivergesWithEveryPushAndUnmodifiedCopyIsDeleted(boolean isKilledInQuarantine)
+  @CsvSource({"REPOSITORY, false", "REPOSITORY, true", "VOLUME, false", "VOLUME, true"})
+  void modifiedCopyDivergesWithEveryWriteAndUnmodifiedCopyIsDeleted(TestResource.Kind kind, boolean isKilledInQuarantine)
       throws IOException {
     source.setFailpoint("storage.optionalFlush", NodeFailpoints.Action.BLOCK);
     source.forEachMember(id -> awaitFailpoint(id, "storage.optionalFlush"));
-    OldCopy unmodified = retireUnflushedCopy();
-    OldCopy modified = retireUnflushedCopy();
-    modified.repository().addForeignWrite(modified.replicas().getFirst());
+    OldCopy unmodified = retireUnflushedCopy(kind);
+    OldCopy modified = retireUnflushedCopy(kind);
+    modified.resource().addForeignWrite(modified.replicas().getFirst());
 
     source.setFailpoint("storage.beforePropose.RECLAIM", NodeFailpoints.Action.THROW);
     CompletableFuture<JsonNode> sweep =
@@ -43,7 +43,7 @@ final class UnflushedOldCopyTest extends RecoveryTestBase {
         Path quarantined =
             replica.getParent().resolveSibling("quarantine").resolve(replica.getFileName());
         waitUntil(quarantined + " exists", () -> Files.exists(quarantined));
-        assertThat(copy.repository().isReplicaComplete(quarantined)).isFalse();
+        assertThat(copy.resource().isReplicaComplete(quarantined)).isFalse();
       }
     }
     if (isKilledInQuarantine) {
@@ -55,15 +55,15 @@ final class UnflushedOldCopyTest extends RecoveryTestBase {
 
     sweepOldCopy(unmodified.movePath(), "COMPLETED");
     sweepOldCopy(modified.movePath(), "DIVERGED");
-    awaitCompleteReplicas(modified.repository(), source);
-    assertThat(modified.repository().hasForeignWrite(modified.replicas().getFirst())).isTrue();
-    unmodified.repository().assertContent();
+    awaitCompleteReplicas(modified.resource(), source);
+    assertThat(modified.resource().hasForeignWrite(modified.replicas().getFirst())).isTrue();
+    unmodified.resource().assertContent();
   }
 
   /** A pack shares its inode with a payload, which the log keeps until a checkpoint. */
   @Test
   void sweepOfAFullNamespaceAlsoDeletesThePayloads() throws IOException {
-    OldCopy copy = retireUnflushedCopy();
+    OldCopy copy = retireUnflushedCopy(TestResource.Kind.REPOSITORY);
     source.forEachMember(
         id -> assertThat(getDataDirectory(id).resolve("payloads")).isNotEmptyDirectory());
     source.restartWithSetting("storage.reservedSpace", "1000TiB");
@@ -78,14 +78,18 @@ final class UnflushedOldCopyTest extends RecoveryTestBase {
     }
   }
 
-  private OldCopy retireUnflushedCopy() throws IOException {
-    TestResource repository = createResource(TestResource.Kind.REPOSITORY, source, 4096);
+  private OldCopy retireUnflushedCopy(TestResource.Kind kind) throws IOException {
+    TestResource resource = createResource(kind, source, 4096);
     List<Path> replicas = new ArrayList<>();
     for (String nodeId : source.getMemberIds()) {
-      replicas.add(locateReplica(repository, nodeId));
+      replicas.add(locateReplica(resource, nodeId));
     }
-    repository.writeData(4096);
-    repository.writeData(2 * MEBIBYTE);
-    return new OldCopy(repository, replicas, moveResource(repository));
+    resource.writeData(4096);
+    resource.writeData(2 * MEBIBYTE);
+    if (kind == TestResource.Kind.VOLUME) {
+      // The long write is stored at once, with the short one in its group.
+      ((TestVolume) resource).writeDistantData();
+    }
+    return new OldCopy(resource, replicas, moveResource(resource));
   }
 }

@@ -80,7 +80,7 @@ final class ChangeApplier {
             && !store.needsSyncToApply()
             // A volume only takes references to the chunks, or copies short runs.
             && (byteCount < MAX_INLINE_BYTES
-                || getRecord().getSpec().getKind() == ResourceKind.VOLUME)
+                || files.isVolume())
             && !applyLock.isLocked();
     return canApplyInline || pendingChanges.isHalfFull();
   }

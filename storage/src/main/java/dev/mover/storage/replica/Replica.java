@@ -355,7 +355,7 @@ public final class Replica {
   /** Returns false if applied changes are known to leave the heap without a flush. */
   public boolean mayBufferChanges() {
     CopyStore store = files.findOpenStore();
-    return store == null || store.findWriteBuffer().isPresent();
+    return !files.isVolume() && (store == null || store.findWriteBuffer().isPresent());
   }
 
   /** Returns whether the files can be verified as an old copy without a flush. */
@@ -418,9 +418,15 @@ public final class Replica {
         timeoutReason, () -> storeLock.runExclusively(timeoutReason, action));
   }
 
-  /** Requires {@link #runExclusively}. A store that buffers its changes keeps no file writable. */
+  boolean hasWritableFiles() {
+    return files.hasWritableFiles();
+  }
+
+  /** Requires {@link #runExclusively}. */
   void closeWritableFiles() {
-    files.closeUnbufferedStore();
+    if (files.hasWritableFiles()) {
+      files.closeStore();
+    }
   }
 
   /** Renames the directory to where the record's state requires it, once no reader holds it. */

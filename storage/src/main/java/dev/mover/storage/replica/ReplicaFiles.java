@@ -128,10 +128,10 @@ final class ReplicaFiles {
   }
 
   /** The sweep needs the flush of an old volume before it deletes that, which frees space. */
-  private boolean hasSpaceToFlush(CopyStore openStore, long byteCount) {
+  private boolean hasSpaceToFlush(long byteCount) {
     context.diskSpace().expectBytes(byteCount);
     return context.diskSpace().isWritable()
-        || (!hasWriteBuffer(openStore)
+        || (isVolume()
             && replica.getRecord().hasSuccessor()
             && context.diskSpace().hasSpaceForMetadata(byteCount + MIN_STATE_FILE_SPACE_BYTES));
   }
@@ -214,7 +214,7 @@ final class ReplicaFiles {
   /** Flushes whatever the fault is. The caller excludes other flushes. */
   void forceFlush(CopyStore openStore) throws ReplicaUnavailableException {
     context.diskSpace().refresh();
-    if (!hasSpaceToFlush(openStore, 0)) {
+    if (!hasSpaceToFlush(0)) {
       throw state.createUnavailable(NO_SPACE_REASON);
     }
     long version = openStore.getVersionedDigest().version();
@@ -378,15 +378,21 @@ final class ReplicaFiles {
 
   /** Returns whether the open store can be renamed and verified with its changes unflushed. */
   boolean canDeferFlush() {
+    // An open volume holds file descriptors, so only an old copy stays open for this.
     return hasWriteBuffer(store)
+        && (!isVolume() || (replica.getRecord().hasSuccessor() && hasUnflushedChanges()))
         && replica.getFlushedVersion() >= 0
         && replica.getFault().isEmpty();
   }
 
-  void closeUnbufferedStore() {
-    if (!hasWriteBuffer(store)) {
-      closeStore();
-    }
+  boolean hasWritableFiles() {
+    CopyStore openStore = store;
+    return openStore != null
+        && openStore.findWriteBuffer().map(WriteBuffer::hasWritableFiles).orElse(true);
+  }
+
+  boolean isVolume() {
+    return replica.getRecord().getSpec().getKind() == ResourceKind.VOLUME;
   }
 
   boolean hasUnflushedChanges() {
@@ -399,8 +405,9 @@ final class ReplicaFiles {
     Path path = getPath();
     Path expectedPath = context.layout().getExpectedPath(record);
     boolean exists = DurableFiles.exists(path);
-    boolean keepsStore = record.getState() == CopyState.QUARANTINED && canDeferFlush() && exists;
-    if (!keepsStore) {
+    WriteBuffer previous = store == null ? null : store.findWriteBuffer().orElse(null);
+    if (previous == null || record.getState() != CopyState.QUARANTINED || !canDeferFlush() || !exists) {
+      previous = null;
       flushIfUsable();
       if (needsFlush()) {
         // A wait for space would hold up the sweep's batch, whose other deletions free some.
@@ -415,7 +422,6 @@ final class ReplicaFiles {
     if (record.getState() == CopyState.DELETED) {
       context.incompleteMarkers().removeMarker(record.getId());
     }
-    WriteBuffer previous = store == null ? null : store.findWriteBuffer().orElse(null);
     if (previous != null) {
       try {
         store = previous.reopenAfterRename(expectedPath);
@@ -536,7 +542,7 @@ final class ReplicaFiles {
 
           @Override
           public void admitWrite(long allocationBytes) throws InsufficientSpaceException {
-            if (allocationBytes > 0 && !hasSpaceToFlush(openStore, allocationBytes)) {
+            if (allocationBytes > 0 && !hasSpaceToFlush(allocationBytes)) {
               throw new InsufficientSpaceException(NO_SPACE_REASON);
             }
             context.log().flushAppliedEntries();

@@ -1,5 +1,7 @@
 package dev.mover.storage.replica;
 
+import dev.mover.protocol.CopyState;
+import dev.mover.protocol.ResourceKind;
 import com.google.common.annotations.VisibleForTesting;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.namespace.Copies;
@@ -174,9 +176,13 @@ public final class ReplicaMaintenance {
    * While copies are being deleted, this one is likely to follow. A checkpoint still flushes it.
    */
   private boolean isLeftToSweep(Replica replica) {
-    return replica.getRecord().hasSuccessor()
+    CopyRecord record = replica.getRecord();
+    // The sweep would have to read the whole image again.
+    boolean isVolumeInQuarantine =
+        record.getState() == CopyState.QUARANTINED && record.getSpec().getKind() == ResourceKind.VOLUME;
+    return record.hasSuccessor()
         && replica.canDeferFlush()
-        && replicas.hasRecentDeletion();
+        && (isVolumeInQuarantine || replicas.hasRecentDeletion());
   }
 
   /** A compaction that could use the reserved space is left until after the next flush. */

@@ -18,10 +18,10 @@ import java.util.Optional;
  * @param writers as found after the stamp was taken. Only a volume's files are tested
  */
 public record ReplicaScan(Optional<FileTree> tree, FileStamp stamp, Writers writers) {
-  /** First closes a volume's store, unless a handle holds it, because that writes in place. */
+  /** First closes a volume's store if that has its files open for writing and no handle. */
   public static ReplicaScan take(Replica replica) {
     boolean isVolume = replica.getRecord().getSpec().getKind() == ResourceKind.VOLUME;
-    if (isVolume) {
+    if (isVolume && replica.hasWritableFiles()) {
       replica.closeIfIdle(replica.getLastUseNanos());
     }
     Path directory = replica.getPath();

@@ -44,7 +44,7 @@ public interface CopyStore extends ClientAccess, ReplicaChecks, ReplicaRepairs, 
    */
   void flush() throws IOException;
 
-  /** Returns empty if the store may write a change before {@link #flush}. */
+  /** Returns empty if the files can be verified as an old copy only after a {@link #flush}. */
   Optional<WriteBuffer> findWriteBuffer();
 
   /** Opens the source side of {@link ResourceStore#restore}. Changes may be applied meanwhile. */

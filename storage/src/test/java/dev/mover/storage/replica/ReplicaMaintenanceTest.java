@@ -77,6 +77,7 @@ final class ReplicaMaintenanceTest {
   void bufferingStoresAreEvictedOnlyBeyondTheirShareOfTheMemory() throws IOException {
     MemoryBudget budget = new MemoryBudget(1 << 30);
     FakeResourceStore format = new FakeResourceStore();
+    format.kind = ResourceKind.REPOSITORY;
     format.buffersChanges = true;
     format.heapBytes = budget.getMaxBytes(MemoryPool.OPEN_REPLICAS) / 5;
     ReplicaSet replicas = TestReplicas.createReplicaSet(directory, format);
@@ -97,7 +98,7 @@ final class ReplicaMaintenanceTest {
     CopyRecord record =
         CopyRecord.newBuilder()
             .setId(Copies.createId("0".repeat(32), epoch))
-            .setSpec(ResourceSpec.newBuilder().setKind(ResourceKind.VOLUME))
+            .setSpec(ResourceSpec.newBuilder().setKind(ResourceKind.REPOSITORY))
             .setState(CopyState.ACTIVE)
             .build();
     Replica replica = replicas.advanceReplica(record, List.of());

@@ -35,7 +35,8 @@ public final class SparseFile implements Closeable {
     /** Like {@link #READ_WRITE}, and creates the file if it is absent. */
     CREATE(SystemCalls.O_RDWR | SystemCalls.O_CREAT),
     /** Bypasses the page cache. Offsets and lengths must be multiples of 4096. */
-    DIRECT(SystemCalls.O_RDWR | SystemCalls.O_DIRECT);
+    DIRECT(SystemCalls.O_RDWR | SystemCalls.O_DIRECT),
+    DIRECT_READ_ONLY(SystemCalls.O_RDONLY | SystemCalls.O_DIRECT);
 
     private final int flags;
 

@@ -57,6 +57,15 @@ final class DirtyMarker {
     inherited = isPresent(directory);
   }
 
+  /** Closes this marker, and returns its successor in the renamed {@code newDirectory}. */
+  synchronized DirtyMarker reopenAfterRename(Path newDirectory) throws IOException {
+    close();
+    DirtyMarker renamed = new DirtyMarker(newDirectory);
+    renamed.inherited = inherited;
+    renamed.modifiedVersion = modifiedVersion;
+    return renamed;
+  }
+
   static boolean isPresent(Path directory) {
     return !Files.notExists(directory.resolve(FILE_NAME));
   }

@@ -48,6 +48,7 @@ final class GroupWriter {
       BackgroundScheduler.PROCESS.awaitLogWrite(
           Math.max(CHUNK_BYTES, runs.get(index).run().getData().size()));
     }
+    VolumeFiles writableFiles = files.openForWriting();
     recordIntents();
     prefetchReplacedChunks(runs);
     for (OverwriteGuard.Expectation expectation : runs) {
@@ -58,15 +59,15 @@ final class GroupWriter {
     lock.lock();
     try {
       for (OverwriteGuard.Expectation expectation : runs) {
-        files.storeRun(expectation.run(), selectCaching(expectation.run()));
+        writableFiles.storeRun(expectation.run(), selectCaching(expectation.run()));
       }
     } finally {
       lock.unlock();
     }
-    files.storeSums(listSums(groups));
+    writableFiles.storeSums(listSums(groups));
     if (!isDirect) {
       // Otherwise the next sync would write all batches at once, ahead of the log.
-      files.startWriteback();
+      writableFiles.startWriteback();
     }
   }
 

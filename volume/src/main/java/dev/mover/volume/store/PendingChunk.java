@@ -44,6 +44,13 @@ record PendingChunk(
     return !isZero() && storedPrefix.orElse(0) == 0;
   }
 
+  /** Returns whether the files may hold data with {@code actualPrefix} beside the stored hash. */
+  boolean explainsPrefix(long actualPrefix, long storedHashPrefix) {
+    return actualPrefix == storedPrefix.orElse(storedHashPrefix)
+        || actualPrefix == prefix
+        || (superseded != null && superseded.containsPrefix(actualPrefix));
+  }
+
   /** Returns the chunk after {@code next} has overwritten it. */
   PendingChunk overwriteWith(PendingChunk next) {
     return new PendingChunk(next.data, next.prefix, storedPrefix, new Prefixes(prefix, superseded));

@@ -108,10 +108,13 @@ final class PendingGroup {
     copy.hashCount = hashCount;
     copy.sum = sum != null || earlier == null ? sum : earlier.sum;
     for (int slot = 0; earlier != null && slot < GROUP_CHUNKS; slot++) {
-      if (chunks[slot] == null && earlier.chunks[slot] != null) {
-        copy.chunks[slot] = earlier.chunks[slot];
-        copy.putHash(
-            slot, earlier.hashPositions[slot] == 0 ? ByteString.EMPTY : earlier.getHash(slot));
+      PendingChunk older = earlier.chunks[slot];
+      PendingChunk newer = chunks[slot];
+      if (older != null && newer != null) {
+        copy.chunks[slot] = older.overwriteWith(newer);
+      } else if (older != null) {
+        copy.chunks[slot] = older;
+        copy.putHash(slot, older.isZero() ? ByteString.EMPTY : earlier.getHash(slot));
       }
     }
     return copy;

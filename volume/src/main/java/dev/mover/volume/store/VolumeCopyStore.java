@@ -54,7 +54,7 @@ import org.slf4j.LoggerFactory;
  * those. It derives nothing from the files, so damage to any other bytes stays detectable, and
  * {@link OverwriteGuard} saves a modification of the same bytes.
  */
-final class VolumeCopyStore implements CopyStore {
+final class VolumeCopyStore implements CopyStore, WriteBuffer {
   private static final Logger logger = LoggerFactory.getLogger(VolumeCopyStore.class);
 
   private final VolumeReplica replica;
@@ -73,11 +73,15 @@ final class VolumeCopyStore implements CopyStore {
   private volatile boolean sumsVerified;
 
   VolumeCopyStore(VolumeReplica replica, @Nullable VolumeState flushedState) throws IOException {
+    this(replica, flushedState, null);
+  }
+
+  private VolumeCopyStore(VolumeReplica replica, @Nullable VolumeState flushedState, @Nullable DirtyMarker renamedMarker) throws IOException {
     this.replica = replica;
     this.flushedState = flushedState;
     files = replica.getFiles();
     try {
-      dirtyMarker = new DirtyMarker(files.getDirectory());
+      dirtyMarker = renamedMarker == null ? new DirtyMarker(files.getDirectory()) : renamedMarker.reopenAfterRename(files.getDirectory());
       guard = new OverwriteGuard(files, dirtyMarker);
     } catch (IOException e) {
       files.close();
@@ -226,21 +230,36 @@ final class VolumeCopyStore implements CopyStore {
   /** Reads all data whatever {@code checkContent} is, because the digest covers it. */
   @Override
   public void verify(boolean checkContent) throws IOException {
+    if (!hasWritableFiles()) {
+      try {
+        verifyFiles(checkContent);
+        return;
+      } catch (CorruptCopyException e) {
+        logger.debug("The pending changes are written, which saves what they replace", e);
+      }
+    }
     boolean isWritten = tryWriteAll();
+    verifyFiles(checkContent);
+    if (isWritten) {
+      dirtyMarker.recordVerification();
+    }
+  }
+
+  private void verifyFiles(boolean checkContent) throws IOException {
     if (checkContent) {
       PageCache.reloadFile(files.getDirectory().resolve(VolumeState.FILE_NAME));
     }
     verifyStateFile();
     try (VolumeFiles reopened = files.reopenReadOnly()) {
+      if (!hasWritableFiles()) {
+        reopened.enableReplacedDataCheck();
+      }
       ReplicaVerifier verifier = new ReplicaVerifier(replica, reopened);
       if (checkContent) {
         verifier.verifyDeviceContent();
       } else {
         verifier.verifyContent();
       }
-    }
-    if (isWritten) {
-      dirtyMarker.recordVerification();
     }
   }
 
@@ -264,7 +283,10 @@ final class VolumeCopyStore implements CopyStore {
 
   @Override
   public void verifyOverwrittenData() throws IOException {
-    writeBack.writeAll();
+    // Without writable files, a verification has checked what the pending changes would replace.
+    if (hasWritableFiles()) {
+      writeBack.writeAll();
+    }
     guard.verifyNoSavedChunks();
     List<String> names = ForeignEntries.listNames(files.getDirectory());
     if (!names.isEmpty()) {
@@ -319,7 +341,28 @@ final class VolumeCopyStore implements CopyStore {
 
   @Override
   public Optional<WriteBuffer> findWriteBuffer() {
-    return Optional.empty();
+    // A flush that follows the check of an old copy makes the sweep read it again.
+    return needsRedo() || writeBack.getHeapBytes() == 0 ? Optional.empty() : Optional.of(this);
+  }
+
+  /** The result opens its files for writing only if it has to write its changes after all. */
+  @Override
+  public CopyStore reopenAfterRename(Path directory) throws IOException {
+    VolumeFiles renamed = files.reopenReadOnly(directory);
+    writeBack.stopWriting();
+    files.close();
+    VolumeCopyStore store =
+        new VolumeCopyStore(
+            new VolumeReplica(renamed, replica.getState(), ChangeTracker.DEFAULT_CAPACITY),
+            flushedState,
+            dirtyMarker);
+    WriteBackPool.PROCESS.recordChange(store.writeBack);
+    return store;
+  }
+
+  @Override
+  public boolean hasWritableFiles() {
+    return files.isOpenForWriting();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.mover.volume.store;
 
+import java.nio.ByteBuffer;
+import java.util.Objects;
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 import static dev.mover.volume.VolumeGeometry.GROUP_BYTES;
 import static dev.mover.volume.VolumeGeometry.GROUP_CHUNKS;
@@ -55,6 +57,9 @@ final class VolumeFiles implements Closeable {
   private final SparseFile sums;
   private final PendingChanges pending;
   private final SumFingerprints fingerprints;
+  private final boolean isReadOnly;
+  private volatile @Nullable VolumeFiles writableFiles;
+  private boolean checksReplacedData;
 
   /**
    * Groups that are known to have a non-zero sum. A truncated or deallocated part of the files
@@ -78,11 +83,12 @@ final class VolumeFiles implements Closeable {
     this.directory = directory;
     this.geometry = geometry;
     this.hasher = hasher;
+    isReadOnly = mode == SparseFile.Mode.READ_ONLY;
     long dataBytes = geometry.getChunkCount() * CHUNK_BYTES;
     long groupCount = geometry.getGroupCount();
     try {
       data = openFile(DATA_FILE, mode, dataBytes);
-      dataFile = new DataFile(data, openFile(DATA_FILE, SparseFile.Mode.DIRECT, dataBytes));
+      dataFile = new DataFile(data, openFile(DATA_FILE, isReadOnly ? SparseFile.Mode.DIRECT_READ_ONLY : SparseFile.Mode.DIRECT, dataBytes));
       hashes = openFile(HASH_FILE, mode, groupCount * PAGE_BYTES);
       sums = openFile(SUM_FILE, mode, Math.ceilDiv(groupCount, SUMS_PER_PAGE) * PAGE_BYTES);
     } catch (IOException e) {
@@ -116,7 +122,31 @@ final class VolumeFiles implements Closeable {
 
   /** Opens the files again, which detects one that was deleted or replaced. */
   VolumeFiles reopenReadOnly() throws IOException {
-    return new VolumeFiles(directory, geometry, hasher, SparseFile.Mode.READ_ONLY, this);
+    return reopenReadOnly(directory);
+  }
+
+  VolumeFiles reopenReadOnly(Path newDirectory) throws IOException {
+    return new VolumeFiles(newDirectory, geometry, hasher, SparseFile.Mode.READ_ONLY, this);
+  }
+
+  /** Returns these files, or, if they are read-only, the same ones opened for writing. */
+  synchronized VolumeFiles openForWriting() throws IOException {
+    if (isReadOnly && writableFiles == null) {
+      writableFiles = new VolumeFiles(directory, geometry, hasher, SparseFile.Mode.READ_WRITE, this);
+    }
+    return Objects.requireNonNullElse(writableFiles, this);
+  }
+
+  boolean isOpenForWriting() {
+    return !isReadOnly || writableFiles != null;
+  }
+
+  /**
+   * Makes {@link #readData} also read what pending changes will replace, and throw if another
+   * program has modified that. Precedes any read.
+   */
+  void enableReplacedDataCheck() {
+    checksReplacedData = true;
   }
 
   /** Reads a group whose hashes may not match its sum. Nothing is verified. */
@@ -132,13 +162,32 @@ final class VolumeFiles implements Closeable {
    */
   ByteString readData(ChunkRange range, Caching caching) throws IOException {
     PendingGroup changes = pending.copyGroup(range.getFirstGroup());
-    boolean isPending = changes != null && changes.coversRange(range);
+    boolean isPending = changes != null && !checksReplacedData && changes.coversRange(range);
     ByteString stored =
         ChunkContent.readSparseData(
             range,
             isPending ? List.of() : findStoredRuns(range),
             run -> dataFile.readRange(run, caching));
+    if (changes != null && checksReplacedData) {
+      checkReplacedData(range, changes, stored);
+    }
     return changes == null ? stored : changes.overlayData(range, stored);
+  }
+
+  private void checkReplacedData(ChunkRange range, PendingGroup changes, ByteString stored)
+      throws IOException {
+    ByteString hashPrefixes = readHashPrefixes(range);
+    for (int index = 0; index < range.getCount(); index++) {
+      long chunk = range.start() + index;
+      PendingChunk content = changes.findChunk(chunk);
+      if (content != null) {
+        byte[] hash = hasher.computeHashes(chunk, stored.substring(index * CHUNK_BYTES, (index + 1) * CHUNK_BYTES));
+        if (!content.explainsPrefix(ByteBuffer.wrap(hash).getLong(), ChunkHashes.getPrefix(hashPrefixes, index))) {
+          throw new CorruptCopyException(
+              "%s: a write replaces modified data at %s".formatted(directory, new ChunkRange(chunk, chunk + 1)));
+        }
+      }
+    }
   }
 
   /** Reads a range within one group. The hashes are verified, and the data is not. */
@@ -485,6 +534,7 @@ final class VolumeFiles implements Closeable {
 
   @Override
   public void close() {
+    Optional.ofNullable(writableFiles).ifPresent(VolumeFiles::close);
     openFiles.forEach(SparseFile::close);
   }
 

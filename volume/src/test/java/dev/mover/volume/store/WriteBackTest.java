@@ -1,5 +1,11 @@
 package dev.mover.volume.store;
 
+import dev.mover.runtime.file.OpenFiles;
+import dev.mover.runtime.file.FileTree;
+import dev.mover.storage.spi.CorruptCopyException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
 import static dev.mover.volume.TestVolume.createWrite;
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 import static dev.mover.volume.VolumeGeometry.GROUP_BYTES;
@@ -57,12 +63,13 @@ final class WriteBackTest {
 
   private final FakeGate gate = new FakeGate();
   private final VolumeModel model = new VolumeModel(SIZE_BYTES);
-  @TempDir Path directory;
+  private Path directory;
   private TestVolume volume;
   private long otherUsageBytes;
 
   @BeforeEach
-  void createReplica() throws IOException {
+  void createReplica(@TempDir Path parent) throws IOException {
+    directory = parent.resolve("copy");
     volume = TestVolume.create(directory, SIZE_BYTES);
     volume.getStore().flush();
     volume.getStore().setWriteBackGate(gate);
@@ -238,6 +245,56 @@ final class WriteBackTest {
     assertThatThrownBy(volume.getStore()::flush).hasMessageContaining("an earlier write");
     assertThatThrownBy(() -> volume.write(createWrite(0, CHUNK_BYTES, 2)))
         .hasMessageContaining("an earlier write");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void renamedReplicaIsVerifiedWithoutAWrite(boolean hasFailedWrite) throws IOException {
+    Random random = new Random(8);
+    model.writeRandomBatches(volume, random, 8);
+    volume.getStore().flush();
+    for (int round = 0; round < 2; round++) {
+      gate.isFull = true;
+      List<BlockWrite> batch = List.of(createWrite(round, 3 * CHUNK_BYTES, 1), BlockWrite.ofZeros(GROUP_BYTES, CHUNK_BYTES), createWrite(4L * GROUP_BYTES, 1, 2));
+      model.applyBatch(batch);
+      volume.writeBatches(List.of(batch));
+      if (hasFailedWrite) {
+        assertThatThrownBy(volume.getStore()::flush).isInstanceOf(IOException.class);
+      }
+    }
+    gate.isFull = false;
+    renameReplica();
+    byte[] image = Files.readAllBytes(directory.resolve("data"));
+
+    model.assertMatches(volume);
+    volume.getStore().verifyOverwrittenData();
+
+    assertThat(OpenFiles.findWriters(directory.resolve("data"))).isNotEqualTo(OpenFiles.Writers.SOME);
+    assertThat(Files.readAllBytes(directory.resolve("data"))).isEqualTo(image);
+    volume.getStore().flush();
+    assertThat(readStoredByte(0)).isOne();
+    assertThat(volume.getStore().needsRedo()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, CHUNK_BYTES, GROUP_BYTES})
+  void modificationUnderAPendingChangeOfARenamedReplicaIsSaved(int offset) throws IOException {
+    volume.write(createWrite(0, 2 * CHUNK_BYTES, 1));
+    volume.getStore().flush();
+    volume.write(createWrite(0, CHUNK_BYTES, 2), BlockWrite.ofZeros(CHUNK_BYTES, CHUNK_BYTES), createWrite(GROUP_BYTES, 1, 2));
+    renameReplica();
+    try (FileChannel image = FileChannel.open(directory.resolve("data"), StandardOpenOption.WRITE)) {
+      image.write(ByteBuffer.wrap(new byte[] {9}), offset);
+    }
+
+    assertThatThrownBy(() -> volume.getStore().verifyOldCopy(FileTree.read(directory), false))
+        .isInstanceOf(CorruptCopyException.class);
+    assertThat(directory.resolve(OverwrittenChunks.FILE_NAME)).exists();
+  }
+
+  private void renameReplica() throws IOException {
+    directory = Files.move(directory, directory.resolveSibling("quarantined"));
+    volume = new TestVolume(volume.getStore().findWriteBuffer().orElseThrow().reopenAfterRename(directory));
   }
 
   private void awaitWriteBack() {

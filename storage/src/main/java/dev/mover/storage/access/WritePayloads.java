@@ -1,5 +1,6 @@
 package dev.mover.storage.access;
 
+import dev.mover.storage.replica.SpacePriority;
 import dev.mover.protocol.Payload;
 import dev.mover.storage.payload.PayloadStore;
 import dev.mover.storage.replica.DiskSpace;
@@ -60,8 +61,7 @@ final class WritePayloads implements PayloadFiles, Closeable {
   @Override
   public void chargeSpace(long byteCount) throws InsufficientSpaceException {
     chargedBytes += byteCount;
-    diskSpace.expectBytes(byteCount);
-    if (byteCount >= diskSpace.getFreeBytes()) {
+    if (!diskSpace.hasSpace(SpacePriority.CONTENT, byteCount)) {
       throw new InsufficientSpaceException("no space for " + chargedBytes + " bytes");
     }
   }

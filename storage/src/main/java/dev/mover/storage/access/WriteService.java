@@ -1,5 +1,6 @@
 package dev.mover.storage.access;
 
+import dev.mover.storage.replica.SpacePriority;
 import com.google.common.io.ByteStreams;
 import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.CopyId;
@@ -125,7 +126,7 @@ public final class WriteService {
     } catch (ReplicaUnavailableException e) {
       // A replica that has no space to apply a committed change throws before the space check.
       boolean isOutOfSpace =
-          request.getOperation() == WriteRequest.Operation.CONTENT && !diskSpace.isWritable();
+          request.getOperation() == WriteRequest.Operation.CONTENT && !diskSpace.hasSpace(SpacePriority.FLUSH);
       deadline.respond(
           createRetry(record, e.getMessage()).toBuilder().setIsOutOfSpace(isOutOfSpace).build());
     } catch (CorruptCopyException | RetryableException e) {
@@ -172,7 +173,7 @@ public final class WriteService {
     // Only its body tells whether a write to a volume needs space.
     if (request.getOperation() == WriteRequest.Operation.CONTENT
         && record.getSpec().getKind() != ResourceKind.VOLUME
-        && !diskSpace.acceptsContent()) {
+        && !diskSpace.getGroupSpace().acceptsContent()) {
       return Optional.of(createSpaceRetry(record));
     }
     return Optional.empty();
@@ -247,8 +248,8 @@ public final class WriteService {
     long payloadBytes = files.stream().mapToLong(Payload::getSizeBytes).sum();
     write.getDeadline().reportStreamProgress();
     diskSpace.expectBytes(content.getMaxBodyBytes());
-    // A committed change that this replica cannot apply would block its reads.
-    if (content.needsSpace() ? !diskSpace.acceptsContent() : !diskSpace.isWritable()) {
+    // Below that level, the space for a trim in the log would not come back.
+    if (content.needsSpace() ? !diskSpace.getGroupSpace().acceptsContent() : !diskSpace.hasSpace(SpacePriority.FLUSH)) {
       return createSpaceRetry(replica.getRecord());
     }
     if (!files.isEmpty()
@@ -264,24 +265,23 @@ public final class WriteService {
         !files.isEmpty(),
         Duration.ofMillis(write.getRequest().getOverlapWaitMillis()));
     write.setContent(content);
-    return content.needsSpace() && replica.getRecord().getSpec().getKind() == ResourceKind.VOLUME
-        ? commitChargedWrite(replica, queue, write, content.getMaxBodyBytes())
+    return content.needsSpace()
+        ? commitReservedWrite(replica, queue, write, content.getMaxBodyBytes())
         : commitWrite(replica, queue, write);
   }
 
-  /** Charges are upper bounds, so only a measurement can report the namespace as full. */
-  private AccessResponse commitChargedWrite(
+  /** Reservations are upper bounds, so only a measurement can report the namespace as full. */
+  private AccessResponse commitReservedWrite(
       Replica replica, WriteQueue queue, PendingWrite write, long bodyBytes)
       throws IOException, InterruptedException {
-    if (!diskSpace.tryChargeWrite(bodyBytes)) {
-      return diskSpace.acceptsContent()
+    Optional<DiskSpace.Reservation> reservation = diskSpace.getGroupSpace().tryReserveWrite(bodyBytes);
+    if (reservation.isEmpty()) {
+      return diskSpace.getGroupSpace().acceptsContent()
           ? createRetry(replica.getRecord(), "writes in flight may use the remaining disk space")
           : createSpaceRetry(replica.getRecord());
     }
-    try {
+    try (var _ = reservation.get()) {
       return commitWrite(replica, queue, write);
-    } finally {
-      diskSpace.getWriteCharges().releaseWrite(bodyBytes);
     }
   }
 
@@ -292,7 +292,7 @@ public final class WriteService {
   private AccessResponse refuseOversizedWrite(CopyRecord record, long sizeBytes)
       throws IOException {
     diskSpace.refresh();
-    return !diskSpace.acceptsContent() || spaceMonitor.handOverForWrite(sizeBytes)
+    return !diskSpace.getGroupSpace().acceptsContent() || spaceMonitor.handOverForWrite(sizeBytes)
         ? createSpaceRetry(record)
         : createSpaceRefusal(record, sizeBytes);
   }

@@ -1,5 +1,7 @@
 package dev.mover.storage.health;
 
+import dev.mover.storage.replica.SpacePriority;
+import dev.mover.storage.replica.GroupSpace;
 import com.google.protobuf.Empty;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.StorageReport;
@@ -25,28 +27,36 @@ public final class GroupSpaceMonitor {
 
   private final NamespaceGroup group;
   private final DiskSpace diskSpace;
+  private final GroupSpace groupSpace;
 
   public GroupSpaceMonitor(NamespaceGroup group, DiskSpace diskSpace) {
     this.group = group;
     this.diskSpace = diskSpace;
+    groupSpace = diskSpace.getGroupSpace();
   }
 
   /** A follower with critical space also checks, to learn whether the others can commit alone. */
   public void checkVoters() throws IOException {
     LogStatus status = group.getStatus();
-    if (!status.leader() && !diskSpace.isCritical()) {
-      diskSpace.setMajorityFull(false);
-      diskSpace.resetFollowerSpace();
+    if (!status.leader() && diskSpace.hasSpace(SpacePriority.REPLICATION)) {
+      groupSpace.setLevel(GroupSpace.Level.AMPLE);
+      groupSpace.resetFollowerSpace();
       return;
     }
-    long releasedBytes = diskSpace.getWriteCharges().getTotalReleasedBytes();
+    long releasedBytes = groupSpace.getTotalReleasedBytes();
     List<StorageReport> reports = fetchVoterReports(status);
     recordFollowerSpace(reports, status, releasedBytes);
     List<StorageReport> reportsWithSpace = selectWithSpace(reports, 0);
     boolean isFull = diskSpace.getFreeBytes() == 0;
     boolean hasMajorityWithSpace = isMajority(reportsWithSpace.size() + (isFull ? 0 : 1), status);
-    diskSpace.setMajorityFull(
-        !hasMajorityWithSpace && (isFull || reportsWithSpace.size() < reports.size()));
+    if (hasMajorityWithSpace || (!isFull && reportsWithSpace.size() == reports.size())) {
+      groupSpace.setLevel(GroupSpace.Level.AMPLE);
+    } else {
+      long appendingCount =
+          reports.stream().filter(report -> report.getLeader() || report.getAcceptsEntries()).count();
+      groupSpace.setLevel(
+          isMajority((int) appendingCount, status) ? GroupSpace.Level.FULL : GroupSpace.Level.BLOCKED);
+    }
     if (status.leader() && isFull && hasMajorityWithSpace) {
       transferLeadership(reportsWithSpace);
     }
@@ -56,12 +66,11 @@ public final class GroupSpaceMonitor {
       List<StorageReport> reports, LogStatus status, long releasedBytes) {
     int requiredCount = status.voterIds().size() / 2;
     if (requiredCount == 0 || reports.size() < requiredCount) {
-      diskSpace.getWriteCharges().clearFollowerSpace();
+      groupSpace.clearFollowerSpace();
       return;
     }
     long[] freeBytes = reports.stream().mapToLong(StorageReport::getFreeBytes).sorted().toArray();
-    diskSpace
-        .getWriteCharges()
+    groupSpace
         .setFollowerSpace(freeBytes[freeBytes.length - requiredCount], releasedBytes);
   }
 

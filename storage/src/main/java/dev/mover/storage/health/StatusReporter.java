@@ -1,5 +1,6 @@
 package dev.mover.storage.health;
 
+import dev.mover.storage.replica.SpacePriority;
 import dev.mover.protocol.LeadershipReport;
 import dev.mover.protocol.NodeBottleneck;
 import dev.mover.protocol.StorageReport;
@@ -84,6 +85,7 @@ public final class StatusReporter {
         .setLearner(!status.voterIds().contains(group.getNodeId()))
         .setMembershipIndex(status.membershipIndex())
         .setFreeBytes(diskSpace.getFreeBytes())
+        .setAcceptsEntries(diskSpace.hasSpace(SpacePriority.REPLICATION))
         .setFreeReplicaCount(diskSpace.getFreeReplicaCount())
         .setCapacityBytes(diskSpace.getCapacityBytes())
         .setCopyCount(replicas.getReplicas().size())

@@ -1,5 +1,6 @@
 package dev.mover.storage.payload;
 
+import dev.mover.storage.replica.SpacePriority;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.Empty;
 import dev.mover.protocol.NodeAddress;
@@ -269,8 +270,8 @@ public final class PayloadReplicator {
             .open(address, PeerMethods.FETCH_PAYLOAD, payload, NamespaceGroup.CALL_TIMEOUT)) {
       Failpoints.reach("storage.fetchPayload");
       call.awaitResponse();
-      diskSpace.checkSpaceForReplication(payload.getSizeBytes());
-      store.receivePayload(payload, call.getResponseBody(), diskSpace::checkSpaceForReplication);
+      diskSpace.checkSpace(SpacePriority.REPLICATION, payload.getSizeBytes());
+      store.receivePayload(payload, call.getResponseBody(), byteCount -> diskSpace.checkSpace(SpacePriority.REPLICATION, byteCount));
       lastSourceAddress = address;
       return true;
     } catch (IOException e) {

@@ -148,7 +148,7 @@ final class ChangeApplier {
         Change change = pendingChanges.peekChangeAfter(version);
         if (change != null && !hasPayloads(change)) {
           pendingChanges.dropThrough(version + 1);
-        } else if (change != null && (version < targetVersion || diskSpace.isWritable())) {
+        } else if (change != null && (version < targetVersion || diskSpace.hasSpace(SpacePriority.FLUSH))) {
           version = applyChange(store, change);
           pendingChanges.dropThrough(version);
         } else if (version < targetVersion) {

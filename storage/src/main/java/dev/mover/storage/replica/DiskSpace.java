@@ -1,42 +1,33 @@
 package dev.mover.storage.replica;
 
+import dev.mover.runtime.memory.MemoryBudget;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.runtime.file.FileSystemUsage;
-import dev.mover.runtime.memory.MemoryBudget;
-import dev.mover.storage.spi.InsufficientSpaceException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The free space of the data directory, of which a reserve is kept for the log and for flushes. As
- * the space shrinks, the node does less, so that no write fails with ENOSPC and halts it.
+ * The ledger of the data directory's space. Each use has a {@link SpacePriority}, so as the space
+ * shrinks the node does less, and no write fails with ENOSPC and halts it. Thread-safe.
  *
- * <pre>
- * below the reserve              new content and inbound moves are refused
- * below half (256 MiB at most)   critical: a follower lags if the others can commit
- * below a quarter of that        replica writes and checkpoints wait
- * </pre>
+ * <p>A write is in the ledger from before its proposal until it is in the files: as a {@link
+ * Reservation} until it is applied, as unflushed usage until it is written, and then in the
+ * measurement of the file system.
  *
- * <p>For the first level, the space that pending flushes will allocate counts as used. {@link
- * WriteCharges} bounds what the writes in flight take below it.
- *
- * <p>Inodes have the same three levels. Their reserve is one for each 16 KiB of reserved space, and
- * at most a sixteenth of all.
+ * <p>Inodes have the same levels. Their reserve is one for each 16 KiB of reserved space, and at
+ * most a sixteenth of all.
  */
 public final class DiskSpace {
   private static final Logger LOG = LoggerFactory.getLogger(DiskSpace.class);
   private static final long MAX_CRITICAL_BYTES = 256L << 20;
   private static final long MAX_UNMEASURED_BYTES = 128 << 10;
-  private static final long MAX_SMALL_ENTRY_BYTES = 128 << 10;
-  private static final long MIN_BYTES_AFTER_ENTRY = 1 << 20;
-  private static final long MAX_SMALL_SAVED_BYTES = 1 << 20;
   private static final long RESERVED_BYTES_PER_INODE = 16 << 10;
   private static final long BLOCK_BYTES = 4 << 10;
-  private static final long SCARCE_RESERVE_FACTOR = 4;
   static final long INODES_PER_SMALL_REPLICA = 14;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
@@ -46,18 +37,23 @@ public final class DiskSpace {
     FileSystemUsage measureUsage() throws IOException;
   }
 
+  /** Space that no measurement shows as used yet. It is closed once. */
+  public interface Reservation extends AutoCloseable {
+    @Override
+    void close();
+  }
+
   private final UsageSource source;
   private final long reservedInodeCount;
   private final long reservedBytes;
-  private final long criticalBytes;
-  private final WriteCharges writeCharges;
+  private final GroupSpace groupSpace;
+  private final AtomicLong heldBytes = new AtomicLong();
   private final AtomicLong unmeasuredBytes = new AtomicLong();
   private final AtomicLong unflushedBytes = new AtomicLong();
   private final AtomicLong unflushedInodeCount = new AtomicLong();
   private volatile long usableBytes = Long.MAX_VALUE;
   private volatile long usableInodeCount = Long.MAX_VALUE;
   private volatile long capacityBytes;
-  private volatile boolean isMajorityFull;
 
   public DiskSpace(Path dataDirectory, long reservedBytes) throws IOException {
     this(() -> FileSystemUsage.measurePath(dataDirectory), reservedBytes);
@@ -69,15 +65,18 @@ public final class DiskSpace {
         Math.min(
             reservedBytes / RESERVED_BYTES_PER_INODE, source.measureUsage().totalInodeCount() / 16);
     this.reservedBytes = reservedBytes;
-    this.criticalBytes = Math.min(reservedBytes / 2, MAX_CRITICAL_BYTES);
-    this.writeCharges = new WriteCharges(MemoryBudget.PROCESS, reservedBytes);
+    groupSpace = new GroupSpace(this, MemoryBudget.PROCESS, reservedBytes);
     refresh();
+  }
+
+  public GroupSpace getGroupSpace() {
+    return groupSpace;
   }
 
   /** Measures the free space. If that fails, the last value stands. */
   public void refresh() {
     unmeasuredBytes.set(0);
-    boolean wasCritical = isCritical();
+    boolean couldReplicate = hasSpace(SpacePriority.REPLICATION);
     try {
       FileSystemUsage usage = source.measureUsage();
       usableBytes = usage.usableBytes();
@@ -86,21 +85,68 @@ public final class DiskSpace {
     } catch (IOException e) {
       LOG.warn("Cannot measure free space: {}", e.toString());
     }
-    if (isCritical() && !wasCritical) {
+    if (couldReplicate && !hasSpace(SpacePriority.REPLICATION)) {
       LOG.warn(
           "Only {} bytes of disk space are free, and {} inodes; this member stores no new content until {} and {} are",
           usableBytes,
           usableInodeCount,
-          criticalBytes,
-          reservedInodeCount / 2);
+          getFloorBytes(SpacePriority.REPLICATION),
+          getFloorInodeCount(SpacePriority.REPLICATION));
+    }
+  }
+
+  /** Returns whether the latest measurement leaves any space to {@code priority}. */
+  public boolean hasSpace(SpacePriority priority) {
+    return getAvailableBytes(priority) >= 0;
+  }
+
+  /** Returns whether {@code byteCount} bytes fit that are about to be written. */
+  public boolean hasSpace(SpacePriority priority, long byteCount) {
+    expectBytes(byteCount);
+    return getAvailableBytes(priority) >= byteCount;
+  }
+
+  /** Like {@link #hasSpace(SpacePriority, long)}, for a decision that is not retried. */
+  public boolean measureSpace(SpacePriority priority, long byteCount) {
+    refresh();
+    return getAvailableBytes(priority) >= byteCount;
+  }
+
+  /** Like {@link #hasSpace(SpacePriority, long)}, but throws. */
+  public void checkSpace(SpacePriority priority, long byteCount) throws IOException {
+    if (!hasSpace(priority, byteCount)) {
+      throw new IOException(
+          "only %d bytes of disk space are free, and %d inodes; %d bytes do not fit above the %d that storage.reservedSpace keeps"
+              .formatted(usableBytes, usableInodeCount, byteCount, getFloorBytes(priority)));
+    }
+  }
+
+  /** Reserves {@code byteCount} bytes if they fit beside the other reservations. */
+  public Optional<Reservation> tryReserve(SpacePriority priority, long byteCount) {
+    refresh();
+    return tryHold(byteCount, getAvailableBytes(priority) - byteCount);
+  }
+
+  /** Reserves {@code byteCount} bytes unless the other reservations exceed {@code maxHeldBytes}. */
+  Optional<Reservation> tryHold(long byteCount, long maxHeldBytes) {
+    long previousBytes =
+        heldBytes.getAndUpdate(held -> held > maxHeldBytes ? held : held + byteCount);
+    return previousBytes > maxHeldBytes
+        ? Optional.empty()
+        : Optional.of(() -> heldBytes.addAndGet(-byteCount));
+  }
+
+  /** Blocks until {@code priority} has space. To the group, that is a stalled disk. */
+  public void awaitSpace(SpacePriority priority) {
+    while (!hasSpace(priority)) {
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+      refresh();
     }
   }
 
   /** Returns the bytes above the reserve and the pending flushes, or 0 if inodes are exhausted. */
   public long getFreeBytes() {
-    return getFreeReplicaCount() == 0
-        ? 0
-        : Math.max(0, usableBytes - reservedBytes - unflushedBytes.get());
+    return Math.max(0, getAvailableBytes(SpacePriority.CONTENT) + 1);
   }
 
   /** Returns the number of small replicas that the inodes above the reserve suffice for. */
@@ -109,7 +155,17 @@ public final class DiskSpace {
         / INODES_PER_SMALL_REPLICA;
   }
 
-  /** See {@link FlushReservation}. Negative arguments release space. */
+  /** Measures whether small replicas fit whose content has {@code byteCount} bytes in all. */
+  public boolean hasSpaceForReplicas(int replicaCount, long byteCount) {
+    return measureSpace(SpacePriority.CONTENT, byteCount + replicaCount * INODES_PER_SMALL_REPLICA * BLOCK_BYTES)
+        && replicaCount <= getFreeReplicaCount();
+  }
+
+  public long getCapacityBytes() {
+    return capacityBytes;
+  }
+
+  /** Records what applied changes have yet to allocate. Negative arguments release space. */
   void addUnflushedUsage(long byteCount, long inodeCount) {
     unflushedBytes.addAndGet(byteCount);
     unflushedInodeCount.addAndGet(inodeCount);
@@ -124,49 +180,6 @@ public final class DiskSpace {
         || unflushedInodeCount.get() / INODES_PER_SMALL_REPLICA > getFreeReplicaCount();
   }
 
-  /** Measures now, for a decision that is not retried. */
-  public boolean hasSpaceFor(long byteCount) {
-    refresh();
-    return byteCount < getFreeBytes();
-  }
-
-  /** Like {@link #hasSpaceFor}, for small replicas whose content has {@code byteCount} in all. */
-  public boolean hasSpaceForReplicas(int replicaCount, long byteCount) {
-    return hasSpaceFor(byteCount + replicaCount * INODES_PER_SMALL_REPLICA * BLOCK_BYTES)
-        && replicaCount <= getFreeReplicaCount();
-  }
-
-  /** Returns whether this member, as the leader, may accept new content. */
-  public boolean acceptsContent() {
-    return getFreeBytes() > 0 && !isMajorityFull;
-  }
-
-  /** See {@link WriteCharges#tryChargeWrite}. */
-  public boolean tryChargeWrite(long bodyBytes) {
-    return writeCharges.tryChargeWrite(
-        bodyBytes, usableBytes - reservedBytes - unflushedBytes.get());
-  }
-
-  /**
-   * Sets the followers' space that this member assumes as a new leader, until they report. If its
-   * own is scarce, its predecessor has probably handed over for lack of space.
-   */
-  public void resetFollowerSpace() {
-    if (getFreeBytes() / SCARCE_RESERVE_FACTOR < reservedBytes) {
-      writeCharges.setFollowerSpace(0, writeCharges.getTotalReleasedBytes());
-    } else {
-      writeCharges.clearFollowerSpace();
-    }
-  }
-
-  public WriteCharges getWriteCharges() {
-    return writeCharges;
-  }
-
-  public void setMajorityFull(boolean isFull) {
-    isMajorityFull = isFull;
-  }
-
   /**
    * Announces a write. A disk can fill between two periodic refreshes, so the byte count triggers
    * one too.
@@ -177,78 +190,36 @@ public final class DiskSpace {
     }
   }
 
-  public boolean isCritical() {
-    return usableBytes < criticalBytes || usableInodeCount < reservedInodeCount / 2;
+  /** Negative if the free bytes or inodes are below the floor of {@code priority}. */
+  long getAvailableBytes(SpacePriority priority) {
+    long availableBytes = usableBytes - getFloorBytes(priority);
+    return usableInodeCount < getFloorInodeCount(priority)
+        ? Math.min(availableBytes, -1)
+        : availableBytes;
   }
 
-  /**
-   * Returns whether this member, as a follower, may append an entry with content. While a majority
-   * is full, the leader proposes only trims, but those and the entries in its log block every later
-   * entry until a follower with critical space appends them. A small one needs no more space than a
-   * deletion, and a larger one must leave space for deletions.
-   */
-  public boolean acceptsEntry(long sizeBytes) {
-    boolean fits =
-        sizeBytes <= MAX_SMALL_ENTRY_BYTES
-            || usableBytes - sizeBytes >= Math.min(criticalBytes / 4, MIN_BYTES_AFTER_ENTRY);
-    return !isCritical() || (isMajorityFull && fits);
+  private long getFloorBytes(SpacePriority priority) {
+    long criticalBytes = Math.min(reservedBytes / 2, MAX_CRITICAL_BYTES);
+    return switch (priority) {
+      // A member with exactly its reserve is full.
+      case CONTENT -> reservedBytes + unflushedBytes.get() + 1;
+      case REPLICATION -> criticalBytes;
+      case FLUSH -> criticalBytes / 4;
+      case LAST_RESORT -> 0;
+    };
   }
 
-  /**
-   * Throws if storing {@code byteCount} bytes from another member would make the space critical.
-   */
-  public void checkSpaceForReplication(long byteCount) throws IOException {
-    expectBytes(byteCount);
-    if (isCritical() || usableBytes - byteCount < criticalBytes) {
-      throw new IOException(
-          "only "
-              + usableBytes
-              + " bytes of disk space are free, and "
-              + usableInodeCount
-              + " inodes");
-    }
+  private long getFloorInodeCount(SpacePriority priority) {
+    return switch (priority) {
+      case CONTENT -> reservedInodeCount + unflushedInodeCount.get() + INODES_PER_SMALL_REPLICA;
+      case REPLICATION -> reservedInodeCount / 2;
+      case FLUSH -> reservedInodeCount / 8;
+      case LAST_RESORT -> reservedInodeCount / 32;
+    };
   }
 
-  /**
-   * Throws unless a repair may save {@code byteCount} bytes, which are never deleted. They must fit
-   * above the reserve, except for a few chunks, which must not make the space critical.
-   */
-  void checkSpaceForSavedData(long byteCount) throws InsufficientSpaceException {
-    expectBytes(byteCount);
-    boolean fits =
-        byteCount <= MAX_SMALL_SAVED_BYTES
-            ? !isCritical() && usableBytes - byteCount >= criticalBytes
-            : hasSpaceFor(byteCount);
-    if (!fits) {
-      throw new InsufficientSpaceException(
-          "saving its unexpected data needs %d bytes above storage.reservedSpace, but %d are free"
-              .formatted(byteCount, getFreeBytes()));
-    }
-  }
-
-  /** Returns whether a replica may write to its files. */
-  public boolean isWritable() {
-    return usableBytes >= criticalBytes / 4 && usableInodeCount >= reservedInodeCount / 8;
-  }
-
-  /**
-   * Returns whether a replica that is not {@linkplain #isWritable writable} may create the empty
-   * files, directories and links that a read needs.
-   */
-  boolean hasSpaceForMetadata(long byteCount) {
-    expectBytes(Math.max(byteCount, RESERVED_BYTES_PER_INODE));
-    return usableBytes >= byteCount && usableInodeCount >= reservedInodeCount / 32;
-  }
-
-  /** Blocks while a write could fail for lack of space. To the group, that is a stalled disk. */
-  public void awaitWritable() {
-    while (!isWritable()) {
-      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
-      refresh();
-    }
-  }
-
-  public long getCapacityBytes() {
-    return capacityBytes;
+  /** Unlike {@link #getAvailableBytes}, ignores inodes, which the log does not need. */
+  long getUsableBytes() {
+    return usableBytes;
   }
 }

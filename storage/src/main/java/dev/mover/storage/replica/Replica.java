@@ -204,11 +204,11 @@ public final class Replica {
         flushWithoutWaiting();
         return;
       } catch (ReplicaUnavailableException e) {
-        if (!getState().isUsable() || diskSpace.isWritable()) {
+        if (!getState().isUsable() || diskSpace.hasSpace(SpacePriority.FLUSH)) {
           throw e;
         }
         // No lock is held here, so the deletions that free the space can proceed.
-        diskSpace.awaitWritable();
+        diskSpace.awaitSpace(SpacePriority.FLUSH);
       }
     }
   }

@@ -46,8 +46,10 @@ import org.slf4j.LoggerFactory;
 final class ReplicaFiles {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaFiles.class);
   private static final String NO_SPACE_REASON = "its node is out of disk space";
-  private static final long MIN_LINK_SPACE_BYTES = 1 << 20;
-  private static final long MIN_STATE_FILE_SPACE_BYTES = 1 << 20;
+  private static final long MAX_SMALL_SAVED_BYTES = 1 << 20;
+
+  /** What links, or a state file, may allocate. */
+  private static final long METADATA_BYTES = 1 << 20;
 
   private final ReentrantLock flushLock = new ReentrantLock();
   private final ReplicaContext context;
@@ -110,10 +112,12 @@ final class ReplicaFiles {
     return getFormat().openDiverged(getPath(), replica.getRecord().getSpec());
   }
 
-  private void checkDiskSpace() throws ReplicaUnavailableException {
-    if (!context.diskSpace().isWritable()) {
-      throw state.createUnavailable(NO_SPACE_REASON);
-    }
+  /** {@code mayUseLastResort} applies to {@code byteCount} bytes below the level of flushes. */
+  private boolean hasSpace(boolean mayUseLastResort, long byteCount) {
+    DiskSpace space = context.diskSpace();
+    space.expectBytes(byteCount);
+    return space.hasSpace(SpacePriority.FLUSH)
+        || (mayUseLastResort && space.hasSpace(SpacePriority.LAST_RESORT, byteCount + METADATA_BYTES));
   }
 
   /**
@@ -121,35 +125,43 @@ final class ReplicaFiles {
    * and read on a full disk.
    */
   void checkSpaceForChange(Change change) throws ReplicaUnavailableException {
-    if (change.getPayloadsCount() > 0
-        && !context.diskSpace().hasSpaceForMetadata(MIN_LINK_SPACE_BYTES)) {
-      checkDiskSpace();
+    if (change.getPayloadsCount() > 0 && !hasSpace(/* mayUseLastResort= */ true, 0)) {
+      throw state.createUnavailable(NO_SPACE_REASON);
     }
   }
 
-  /** The sweep needs the flush of an old volume before it deletes that, which frees space. */
+  /** The sweep may need the flush of an old volume before it deletes that, which frees space. */
   private boolean hasSpaceToFlush(long byteCount) {
-    context.diskSpace().expectBytes(byteCount);
-    return context.diskSpace().isWritable()
-        || (isVolume()
-            && replica.getRecord().hasSuccessor()
-            && context.diskSpace().hasSpaceForMetadata(byteCount + MIN_STATE_FILE_SPACE_BYTES));
+    return hasSpace(isVolume() && replica.getRecord().hasSuccessor(), byteCount);
   }
 
+  /** A repository is created in memory, apart from its marker. */
   private void checkSpaceForCreation() throws IOException {
-    if (context.diskSpace().isWritable()) {
+    DiskSpace space = context.diskSpace();
+    if (space.hasSpace(SpacePriority.FLUSH)) {
       return;
     }
+    space.refresh();
     IncompleteMarkers markers = context.incompleteMarkers();
-    if (replica.getRecord().getSpec().getKind() != ResourceKind.REPOSITORY
-        || !(markers.hasMarker(replica.getId()) || context.diskSpace().hasSpaceForMetadata(0))) {
-      checkDiskSpace();
+    if (isVolume()
+        || !(markers.hasMarker(replica.getId()) || space.hasSpace(SpacePriority.LAST_RESORT))) {
+      throw state.createUnavailable(NO_SPACE_REASON);
     }
     try {
       markers.addMarker(replica.getId());
     } catch (IOException e) {
       // A fault would outlast the shortage.
       throw FullDisk.isNoSpaceError(e) ? state.createUnavailable(NO_SPACE_REASON) : e;
+    }
+  }
+
+  /** Saved data is never deleted, so only a few chunks of it may use the reserve. */
+  private void checkSpaceForSavedData(long byteCount) throws InsufficientSpaceException {
+    DiskSpace space = context.diskSpace();
+    if (!space.hasSpace(byteCount <= MAX_SMALL_SAVED_BYTES ? SpacePriority.REPLICATION : SpacePriority.CONTENT, byteCount)) {
+      throw new InsufficientSpaceException(
+          "saving its unexpected data needs %d bytes above storage.reservedSpace, but %d are free"
+              .formatted(byteCount, space.getFreeBytes()));
     }
   }
 
@@ -263,7 +275,7 @@ final class ReplicaFiles {
       return;
     }
     while (needsFlush()) {
-      context.diskSpace().awaitWritable();
+      context.diskSpace().awaitSpace(SpacePriority.FLUSH);
       flushIfUsable();
     }
     if (state.getState().isUsable()) {
@@ -347,7 +359,7 @@ final class ReplicaFiles {
     } catch (CorruptCopyException e) {
       if (!DeviceErrors.isDeviceError(e)) {
         if (source != null) {
-          context.diskSpace().checkSpaceForSavedData(getFormat().fetchSizeBytes(source));
+          checkSpaceForSavedData(getFormat().fetchSizeBytes(source));
         }
         state.applyTransition(ReplicaState::invalidateFiles);
         SavedReplicas.saveByRename(getPath(), String.valueOf(e.getMessage()));
@@ -358,11 +370,11 @@ final class ReplicaFiles {
   SavedDataTarget getSavedDataTarget() {
     return new SavedDataTarget(
         context.layout().getSavedDataPath(replica.getId()),
-        context.diskSpace()::checkSpaceForSavedData);
+        this::checkSpaceForSavedData);
   }
 
   SavedDataTarget.SpaceCheck getUndoSpaceCheck() {
-    return context.diskSpace()::checkSpaceForReplication;
+    return byteCount -> context.diskSpace().checkSpace(SpacePriority.REPLICATION, byteCount);
   }
 
   private void saveModifiedData(@Nullable SnapshotSource source) throws IOException {

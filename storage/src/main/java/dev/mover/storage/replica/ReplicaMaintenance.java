@@ -2,6 +2,7 @@ package dev.mover.storage.replica;
 
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.ResourceKind;
+import java.util.Optional;
 import com.google.common.annotations.VisibleForTesting;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.namespace.Copies;
@@ -48,7 +49,6 @@ public final class ReplicaMaintenance {
 
   private record Usage(Replica replica, long idleNanos, long heapBytes) {}
 
-  private final AtomicLong compactionBytes = new AtomicLong();
   private final ReplicaSet replicas;
   private final int maxOpenReplicas;
   private final MeasuredUsage heapUsage;
@@ -188,14 +188,17 @@ public final class ReplicaMaintenance {
   /** A compaction that could use the reserved space is left until after the next flush. */
   private void compactIfSpaceSuffices(CopyStore store, boolean isPinned) throws IOException {
     long sizeBytes = Math.min(store.getSizeBytes(), MAX_COMPACTION_BYTES);
-    long totalBytes = compactionBytes.addAndGet(sizeBytes);
-    try {
-      // Replaced files free about as much space as a merge can take.
-      if (store.hasReplacedFiles() || replicas.getDiskSpace().hasSpaceFor(totalBytes)) {
+    if (store.hasReplacedFiles()) {
+      // They free about as much space as a merge can take.
+      store.runMaintenance(isPinned);
+      return;
+    }
+    Optional<DiskSpace.Reservation> reservation =
+        replicas.getDiskSpace().tryReserve(SpacePriority.CONTENT, sizeBytes);
+    if (reservation.isPresent()) {
+      try (var _ = reservation.get()) {
         store.runMaintenance(isPinned);
       }
-    } finally {
-      compactionBytes.addAndGet(-sizeBytes);
     }
   }
 

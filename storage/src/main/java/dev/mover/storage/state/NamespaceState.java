@@ -1,5 +1,6 @@
 package dev.mover.storage.state;
 
+import dev.mover.storage.replica.SpacePriority;
 import com.google.common.base.Ticker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
@@ -146,7 +147,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
 
   /** An erasure needs new log files, and so waits for disk space. */
   public void beginErasureIfDue(Duration checkpointInterval) {
-    if (diskSpace.isWritable()
+    if (diskSpace.hasSpace(SpacePriority.FLUSH)
         && erasures.pollErasure(checkpointInterval, replicas.isDeletingInBulk())) {
       long lastIndex = group.getStatus().lastIndex();
       payloads.expireUnreferencedPayloads(ErasureSchedule.MIN_DELAY, lastIndex);
@@ -279,7 +280,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
     boolean isComplete = true;
     try {
       for (Change change : Copies.getChanges(parseWithoutCopying(bytes))) {
-        if (!diskSpace.acceptsEntry(bytes.size())
+        if (!diskSpace.getGroupSpace().acceptsEntry(bytes.size())
             && group.isLogStarted()
             && !change.getBody().isEmpty()) {
           return false;
@@ -369,13 +370,13 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   /** Redo opens every replica that was changed since the checkpoint. */
   @Override
   public boolean needsCheckpointAtClose() {
-    return diskSpace.isWritable();
+    return diskSpace.hasSpace(SpacePriority.FLUSH);
   }
 
   /** No repair starts on a full disk. */
   @Override
   public boolean isFetchingData() {
-    return !diskSpace.isCritical() && missingReplicas.hasPendingRepair();
+    return diskSpace.hasSpace(SpacePriority.REPLICATION) && missingReplicas.hasPendingRepair();
   }
 
   /** The bodies of a large write share the entry's memory. Its receipts, which are kept, do not. */
@@ -413,7 +414,7 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
         new NamespaceCheckpoint(
             index, lastTerm, copies, List.copyOf(suspectIds), backup, sealCheck);
     diskSpace.refresh();
-    diskSpace.awaitWritable();
+    diskSpace.awaitSpace(SpacePriority.FLUSH);
     Failpoints.reach("storage.writeCheckpoint");
     // A failed fsync halts the process before it could be retried.
     FullDisk.retryWrite(

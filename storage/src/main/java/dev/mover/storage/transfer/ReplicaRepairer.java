@@ -1,5 +1,6 @@
 package dev.mover.storage.transfer;
 
+import dev.mover.storage.replica.SpacePriority;
 import com.google.common.collect.MapMaker;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
@@ -128,7 +129,7 @@ public final class ReplicaRepairer {
 
   /** Starts a repair of each replica that needs one and has none running. */
   public void startRepairs() {
-    if (!group.getStatus().ready() || diskSpace.isCritical()) {
+    if (!group.getStatus().ready() || !diskSpace.hasSpace(SpacePriority.REPLICATION)) {
       return;
     }
     List<Replica> faultyReplicas = new ArrayList<>(replicas.getFaultyReplicas());
@@ -149,7 +150,7 @@ public final class ReplicaRepairer {
   public List<CopyId> catchUpReplicas(List<CopyRecord> records, NodeAddress peer)
       throws IOException {
     Queue<CopyId> skippedIds = new ConcurrentLinkedQueue<>();
-    diskSpace.checkSpaceForReplication(0);
+    diskSpace.checkSpace(SpacePriority.REPLICATION, 0);
     ParallelTasks.runAll(
         records.stream().filter(record -> record.getState() != CopyState.DELETED).toList(),
         CONCURRENCY,
@@ -167,7 +168,7 @@ public final class ReplicaRepairer {
                   record.getId(),
                   record.getVersion(),
                   version -> version >= record.getVersion(),
-                  diskSpace::checkSpaceForReplication);
+                  byteCount -> diskSpace.checkSpace(SpacePriority.REPLICATION, byteCount));
             } catch (IOException e) {
               if (DeviceErrors.isUnusableFile(e)) {
                 replica.reportUnusableFiles(e);
@@ -355,7 +356,7 @@ public final class ReplicaRepairer {
                     patchFactory.apply(store),
                     sourceCopy,
                     members,
-                    diskSpace::checkSpaceForReplication));
+                    byteCount -> diskSpace.checkSpace(SpacePriority.REPLICATION, byteCount)));
   }
 
   private boolean restoreFromAny(
@@ -363,7 +364,7 @@ public final class ReplicaRepairer {
       List<NodeAddress> members,
       CopyId sourceCopy,
       Consumer<IOException> failureListener) {
-    TransferObserver observer = diskSpace::checkSpaceForReplication;
+    TransferObserver observer = byteCount -> diskSpace.checkSpace(SpacePriority.REPLICATION, byteCount);
     NodeAddress previousSource = lastSource;
     for (NodeAddress member :
         members.contains(previousSource) ? preferMember(previousSource, members) : members) {

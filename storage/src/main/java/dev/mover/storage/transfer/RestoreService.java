@@ -1,5 +1,6 @@
 package dev.mover.storage.transfer;
 
+import dev.mover.storage.replica.SpacePriority;
 import com.google.protobuf.BoolValue;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
@@ -64,7 +65,7 @@ public final class RestoreService {
         _ -> pool,
         request -> request.getCopy().getResourceId(),
         this::handleRestore);
-    server.register(PeerMethods.IS_DISK_FULL, _ -> BoolValue.of(!diskSpace.hasSpaceFor(0)));
+    server.register(PeerMethods.IS_DISK_FULL, _ -> BoolValue.of(!diskSpace.measureSpace(SpacePriority.CONTENT, 0)));
   }
 
   private RestoreProgress handleRestore(RestoreRequest request)
@@ -101,7 +102,7 @@ public final class RestoreService {
       CopyRecord record = replica.getRecord();
       if (record.getState() != CopyState.STAGING) {
         recordFailure("the copy is " + record.getState(), false);
-      } else if (!diskSpace.hasSpaceFor(request.getSizeBytes())
+      } else if (!diskSpace.measureSpace(SpacePriority.CONTENT, request.getSizeBytes())
           && Files.notExists(replica.getPath())) {
         recordFailure(
             "node %s has %d bytes of free disk space, but the copy needs %d"
@@ -178,7 +179,7 @@ public final class RestoreService {
                 ? String.valueOf(e.getMessage())
                 : "cannot copy from namespace %s: %s"
                     .formatted(record.getPredecessor().getNamespace(), e.getMessage()),
-            diskSpace.getFreeBytes() == 0 || !diskSpace.hasSpaceFor(0));
+            diskSpace.getFreeBytes() == 0 || !diskSpace.measureSpace(SpacePriority.CONTENT, 0));
         if (isLeftOut()) {
           // Verify could not reach the files during the restore. This finds them incomplete.
           replica.applyPendingChanges();

@@ -70,7 +70,7 @@ public final class TransferRoundService {
       return TransferRoundResponse.newBuilder().setRecord(state.getRecords().getRecord(id)).build();
     }
     CopyRecord record = replica.getRecord();
-    if (Copies.isVerified(record) && !diskSpace.acceptsContent()) {
+    if (Copies.isVerified(record) && !diskSpace.getGroupSpace().acceptsContent()) {
       return TransferRoundResponse.newBuilder()
           .setRecord(record)
           .setFailure("the destination is out of disk space")

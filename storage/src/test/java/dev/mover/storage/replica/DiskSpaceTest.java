@@ -1,5 +1,12 @@
 package dev.mover.storage.replica;
 
+import dev.mover.storage.spi.SavedDataTarget;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.namespace.Copies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,10 +42,10 @@ final class DiskSpaceTest {
             () -> new FileSystemUsage(100 * GIB, 200 * GIB, usableInodeCount, totalInodeCount),
             GIB);
 
-    assertThat(space.acceptsContent()).isEqualTo(acceptsContent);
-    assertThat(space.hasSpaceFor(1)).isEqualTo(acceptsContent);
-    assertThat(space.isCritical()).isEqualTo(isCritical);
-    assertThat(space.isWritable()).isEqualTo(isWritable);
+    assertThat(space.getGroupSpace().acceptsContent()).isEqualTo(acceptsContent);
+    assertThat(space.hasSpace(SpacePriority.CONTENT, 1)).isEqualTo(acceptsContent);
+    assertThat(!space.hasSpace(SpacePriority.REPLICATION)).isEqualTo(isCritical);
+    assertThat(space.hasSpace(SpacePriority.FLUSH)).isEqualTo(isWritable);
   }
 
   @ParameterizedTest
@@ -48,55 +55,76 @@ final class DiskSpaceTest {
     DiskSpace space =
         new DiskSpace(() -> new FileSystemUsage(usableGib * GIB, 200 * GIB, 0, 0), GIB);
 
-    space.resetFollowerSpace();
+    space.getGroupSpace().resetFollowerSpace();
 
-    assertThat(space.tryChargeWrite(GIB / 8)).isTrue();
-    assertThat(space.tryChargeWrite(1)).isEqualTo(isAdmitted);
+    assertThat(space.getGroupSpace().tryReserveWrite(GIB / 8).isPresent()).isTrue();
+    assertThat(space.getGroupSpace().tryReserveWrite(1).isPresent()).isEqualTo(isAdmitted);
   }
 
   @Test
-  void savedDataFitsAboveTheReserveUnlessItIsSmall() throws IOException {
-    DiskSpace ample = new DiskSpace(() -> new FileSystemUsage(3 * GIB, 200 * GIB, 0, 0), GIB);
-    DiskSpace scarce = new DiskSpace(() -> new FileSystemUsage(GIB / 2, 200 * GIB, 0, 0), GIB);
+  void reservationsShareTheSpaceOfTheirPriority() throws IOException {
+    DiskSpace space = new DiskSpace(() -> new FileSystemUsage(3 * GIB, 200 * GIB, 0, 0), GIB);
 
-    ample.checkSpaceForSavedData(GIB);
-    scarce.checkSpaceForSavedData(4096);
+    try (var _ = space.tryReserve(SpacePriority.CONTENT, GIB).orElseThrow()) {
+      assertThat(space.tryReserve(SpacePriority.CONTENT, GIB)).isEmpty();
+      space.tryReserve(SpacePriority.REPLICATION, GIB).orElseThrow().close();
+    }
 
-    assertThatThrownBy(() -> ample.checkSpaceForSavedData(2 * GIB + 4096))
+    assertThat(space.tryReserve(SpacePriority.CONTENT, 2 * GIB - 1)).isPresent();
+  }
+
+  @Test
+  void savedDataFitsAboveTheReserveUnlessItIsSmall(@TempDir Path directory) throws IOException {
+    SavedDataTarget.SpaceCheck ample = createSavedDataCheck(directory.resolve("a"), 3 * GIB);
+    SavedDataTarget.SpaceCheck scarce = createSavedDataCheck(directory.resolve("b"), GIB / 2);
+
+    ample.checkSpace(GIB);
+    scarce.checkSpace(4096);
+
+    assertThatThrownBy(() -> ample.checkSpace(2 * GIB + 4096))
         .isInstanceOf(InsufficientSpaceException.class);
-    assertThatThrownBy(() -> scarce.checkSpaceForSavedData(2 << 20))
+    assertThatThrownBy(() -> scarce.checkSpace(2 << 20))
         .isInstanceOf(InsufficientSpaceException.class);
+  }
+
+  private static SavedDataTarget.SpaceCheck createSavedDataCheck(Path directory, long usableBytes)
+      throws IOException {
+    DiskSpace space = new DiskSpace(() -> new FileSystemUsage(usableBytes, 200 * GIB, 0, 0), GIB);
+    return TestReplicas.createReplicaSet(Files.createDirectory(directory), space, new FakeResourceStore())
+        .advanceReplica(CopyRecord.newBuilder().setId(Copies.createId("0".repeat(32), 1)).build(), List.of())
+        .getRewriter()
+        .getSavedDataTarget()
+        .spaceCheck();
   }
 
   @Test
   void almostFullFollowerAppendsATrimOnlyIfTheOthersCannotCommitIt() throws IOException {
     DiskSpace space = new DiskSpace(() -> new FileSystemUsage(1 << 20, 200 * GIB, 0, 0), GIB);
-    assertThat(space.acceptsEntry(200)).isFalse();
+    assertThat(space.getGroupSpace().acceptsEntry(200)).isFalse();
 
-    space.setMajorityFull(true);
+    space.getGroupSpace().setLevel(GroupSpace.Level.BLOCKED);
 
-    assertThat(space.acceptsEntry(200)).isTrue();
-    assertThat(space.acceptsEntry(512 << 10)).isFalse();
+    assertThat(space.getGroupSpace().acceptsEntry(200)).isTrue();
+    assertThat(space.getGroupSpace().acceptsEntry(512 << 10)).isFalse();
   }
 
   @Test
   void almostFullFollowerAppendsALargeEntryThatFitsIfTheOthersCannotCommitIt() throws IOException {
     DiskSpace space = new DiskSpace(() -> new FileSystemUsage(6 << 20, 200 * GIB, 0, 0), GIB);
-    assertThat(space.acceptsEntry(4 << 20)).isFalse();
+    assertThat(space.getGroupSpace().acceptsEntry(4 << 20)).isFalse();
 
-    space.setMajorityFull(true);
+    space.getGroupSpace().setLevel(GroupSpace.Level.BLOCKED);
 
-    assertThat(space.acceptsEntry(4 << 20)).isTrue();
+    assertThat(space.getGroupSpace().acceptsEntry(4 << 20)).isTrue();
   }
 
-  /** The monitor sets the same flag whether or not the others can still append the entry. */
   @Test
-  @ExpectedToFail(value = "volume-writes-overrun-reserve", withExceptions = AssertionError.class)
   void followerKeepsSpaceForCheckpointsWhileTheOthersAreJustBelowTheReserve() throws IOException {
     DiskSpace space = new DiskSpace(() -> new FileSystemUsage(66 << 20, 200 * GIB, 0, 0), GIB);
-    space.setMajorityFull(true);
+    space.getGroupSpace().setLevel(GroupSpace.Level.FULL);
 
-    assertThat(space.acceptsEntry(4 << 20)).isFalse();
+    assertThat(space.getGroupSpace().acceptsEntry(1 << 20)).isTrue();
+    assertThat(space.getGroupSpace().acceptsEntry(4 << 20)).isFalse();
   }
 
   @Test
@@ -105,8 +133,8 @@ final class DiskSpaceTest {
       withExceptions = AssertionError.class)
   void entryThatLeavesLittleSpaceDoesNotBlockTheLog() throws IOException {
     DiskSpace space = new DiskSpace(() -> new FileSystemUsage(9 << 19, 200 * GIB, 0, 0), GIB);
-    space.setMajorityFull(true);
+    space.getGroupSpace().setLevel(GroupSpace.Level.BLOCKED);
 
-    assertThat(space.acceptsEntry(4 << 20)).isTrue();
+    assertThat(space.getGroupSpace().acceptsEntry(4 << 20)).isTrue();
   }
 }

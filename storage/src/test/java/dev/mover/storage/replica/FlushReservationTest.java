@@ -36,9 +36,9 @@ final class FlushReservationTest {
       applyPush(replicas, epoch, 1);
     }
 
-    assertThat(space.acceptsContent()).isFalse();
+    assertThat(space.getGroupSpace().acceptsContent()).isFalse();
     assertThat(space.needsCheckpoint()).isTrue();
-    assertThat(space.isCritical()).isFalse();
+    assertThat(!space.hasSpace(SpacePriority.REPLICATION)).isFalse();
   }
 
   @Test

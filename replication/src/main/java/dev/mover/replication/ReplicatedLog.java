@@ -74,8 +74,8 @@ public interface ReplicatedLog<R> extends Closeable {
   void requestCommits();
 
   /**
-   * Waits until this member's own log holds every entry that it has begun to apply. A leader applies
-   * an entry as soon as any majority has synced it.
+   * Waits until this member's own log holds every entry that it has begun to apply. A leader
+   * applies an entry as soon as any majority has synced it.
    */
   void flushAppliedEntries();
 

@@ -27,8 +27,8 @@ final class UnflushedOldCopyTest extends RecoveryTestBase {
 
   @ParameterizedTest
   @CsvSource({"REPOSITORY, false", "REPOSITORY, true", "VOLUME, false", "VOLUME, true"})
-  void modifiedCopyDivergesWithEveryWriteAndUnmodifiedCopyIsDeleted(TestResource.Kind kind, boolean isKilledInQuarantine)
-      throws IOException {
+  void modifiedCopyDivergesWithEveryWriteAndUnmodifiedCopyIsDeleted(
+      TestResource.Kind kind, boolean isKilledInQuarantine) throws IOException {
     source.setFailpoint("storage.optionalFlush", NodeFailpoints.Action.BLOCK);
     source.forEachMember(id -> awaitFailpoint(id, "storage.optionalFlush"));
     OldCopy unmodified = retireUnflushedCopy(kind);

@@ -25,8 +25,10 @@ final class UnsyncedLeaderTest extends RecoveryTestBase {
     ((TestVolume) volume).overwriteFirstExtent();
     volume.assertContent();
     for (String followerId : source.getPeerIds(leaderId)) {
-      Path followerReplica = getDataDirectory(followerId).resolve(getDataDirectory(leaderId).relativize(replica));
-      waitUntil(followerId + " has written its image", () -> volume.isReplicaComplete(followerReplica));
+      Path followerReplica =
+          getDataDirectory(followerId).resolve(getDataDirectory(leaderId).relativize(replica));
+      waitUntil(
+          followerId + " has written its image", () -> volume.isReplicaComplete(followerReplica));
     }
 
     assertThat(readImageStart(replica)).isEqualTo(image);

@@ -91,9 +91,12 @@ final class CopyTransitionsTest {
   @Test
   void writeDecidedOnTopOfAnotherIsAppliedOnlyAfterThatOne() {
     source.expectAccepted("write { base_version: 1 id: 7 changes { receipt { version: 2 } } }");
-    source.expectRejected("write { base_version: 2 base_id: 9 changes { receipt { version: 3 } } }");
-    source.expectAccepted("write { base_version: 2 base_id: 7 changes { receipt { version: 3 } } }");
-    source.expectRejected("write { base_version: 3 base_id: 7 changes { receipt { version: 4 } } }");
+    source.expectRejected(
+        "write { base_version: 2 base_id: 9 changes { receipt { version: 3 } } }");
+    source.expectAccepted(
+        "write { base_version: 2 base_id: 7 changes { receipt { version: 3 } } }");
+    source.expectRejected(
+        "write { base_version: 3 base_id: 7 changes { receipt { version: 4 } } }");
   }
 
   @Test

@@ -1,8 +1,5 @@
 package dev.mover.storage.access;
 
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Consumer;
-import dev.mover.protocol.FeatureLevel;
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.Attributes;
@@ -10,6 +7,7 @@ import dev.mover.protocol.Change;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.WriteRequest;
 import dev.mover.protocol.namespace.Admission;
@@ -28,6 +26,8 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 
 /** The writes to one copy that are validated against one version and committed as one entry. */
 final class WriteBatch {
@@ -46,7 +46,8 @@ final class WriteBatch {
       new IdentityHashMap<>();
 
   /** {@code predecessors} are proposed and consecutive, and may or may not be applied. */
-  WriteBatch(Replica replica, List<Submission> submissions, List<NamespaceCommand.Write> predecessors) {
+  WriteBatch(
+      Replica replica, List<Submission> submissions, List<NamespaceCommand.Write> predecessors) {
     this.replica = replica;
     this.submissions = submissions;
     this.predecessors = predecessors;
@@ -55,7 +56,8 @@ final class WriteBatch {
       baseRecord = latest;
     } else {
       NamespaceCommand.Write last = predecessors.getLast();
-      baseRecord = latest.toBuilder().setVersion(last.getBaseVersion() + last.getChangesCount()).build();
+      baseRecord =
+          latest.toBuilder().setVersion(last.getBaseVersion() + last.getChangesCount()).build();
     }
   }
 
@@ -66,7 +68,9 @@ final class WriteBatch {
    * @param proposalListener takes the queued entry if another may follow it before its commit
    * @return whether the entry was accepted
    */
-  boolean commit(NamespaceGroup group, ReceiptLog receipts, Consumer<NamespaceCommand.Write> proposalListener) throws IOException {
+  boolean commit(
+      NamespaceGroup group, ReceiptLog receipts, Consumer<NamespaceCommand.Write> proposalListener)
+      throws IOException {
     admitWrites(receipts);
     if (baseRecord.getState() != CopyState.ACTIVE || !decideContent() || hasExpiredWrite()) {
       completeWithRetry();
@@ -170,7 +174,9 @@ final class WriteBatch {
       decisions =
           contents.isEmpty()
               ? List.of()
-              : replica.decideWrites(baseRecord.getVersion(), precedingChanges, contents).orElse(List.of());
+              : replica
+                  .decideWrites(baseRecord.getVersion(), precedingChanges, contents)
+                  .orElse(List.of());
     } catch (CorruptCopyException e) {
       replica.reportDamage(e);
       throw new ReplicaUnavailableException(replica.getId(), "it is damaged");

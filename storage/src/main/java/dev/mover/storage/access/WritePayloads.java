@@ -1,9 +1,9 @@
 package dev.mover.storage.access;
 
-import dev.mover.storage.replica.SpacePriority;
 import dev.mover.protocol.Payload;
 import dev.mover.storage.payload.PayloadStore;
 import dev.mover.storage.replica.DiskSpace;
+import dev.mover.storage.replica.SpacePriority;
 import dev.mover.storage.spi.InsufficientSpaceException;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.ProgressListener;

@@ -1,11 +1,8 @@
 package dev.mover.storage.access;
 
-import java.util.Objects;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
-import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.AccessResponse;
+import dev.mover.protocol.NamespaceCommand;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.concurrent.WorkerThreads;
 import dev.mover.storage.peer.NamespaceGroup;
@@ -18,10 +15,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Group commit for one copy. One batch is decided at a time; writes that arrive meanwhile form the
@@ -52,8 +52,8 @@ final class WriteQueue {
   private final Deque<Flight> flights = new ArrayDeque<>();
 
   /**
-   * An entry in flight was rejected or has an unknown outcome. Its writes may be replayed, and if it
-   * was applied after all, a replay on top of its successor would apply them again.
+   * An entry in flight was rejected or has an unknown outcome. Its writes may be replayed, and if
+   * it was applied after all, a replay on top of its successor would apply them again.
    */
   private boolean hasFailedFlight;
 
@@ -131,7 +131,8 @@ final class WriteQueue {
     boolean isAccepted = false;
     try {
       isAccepted =
-          commitSubmissions(flight.submissions, predecessors, entry -> recordProposal(flight, entry));
+          commitSubmissions(
+              flight.submissions, predecessors, entry -> recordProposal(flight, entry));
     } finally {
       replica.getWriteGate().endBatch();
       endFlight(flight, isAccepted);

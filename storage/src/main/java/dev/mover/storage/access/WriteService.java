@@ -1,6 +1,5 @@
 package dev.mover.storage.access;
 
-import dev.mover.storage.replica.SpacePriority;
 import com.google.common.io.ByteStreams;
 import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.CopyId;
@@ -28,6 +27,7 @@ import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaHandle;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.replica.ReplicaUnavailableException;
+import dev.mover.storage.replica.SpacePriority;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InsufficientSpaceException;
 import dev.mover.storage.spi.InvalidRequestException;
@@ -126,7 +126,8 @@ public final class WriteService {
     } catch (ReplicaUnavailableException e) {
       // A replica that has no space to apply a committed change throws before the space check.
       boolean isOutOfSpace =
-          request.getOperation() == WriteRequest.Operation.CONTENT && !diskSpace.hasSpace(SpacePriority.FLUSH);
+          request.getOperation() == WriteRequest.Operation.CONTENT
+              && !diskSpace.hasSpace(SpacePriority.FLUSH);
       deadline.respond(
           createRetry(record, e.getMessage()).toBuilder().setIsOutOfSpace(isOutOfSpace).build());
     } catch (CorruptCopyException | RetryableException e) {
@@ -249,7 +250,9 @@ public final class WriteService {
     write.getDeadline().reportStreamProgress();
     diskSpace.expectBytes(content.getMaxBodyBytes());
     // Below that level, the space for a trim in the log would not come back.
-    if (content.needsSpace() ? !diskSpace.getGroupSpace().acceptsContent() : !diskSpace.hasSpace(SpacePriority.FLUSH)) {
+    if (content.needsSpace()
+        ? !diskSpace.getGroupSpace().acceptsContent()
+        : !diskSpace.hasSpace(SpacePriority.FLUSH)) {
       return createSpaceRetry(replica.getRecord());
     }
     if (!files.isEmpty()
@@ -274,7 +277,8 @@ public final class WriteService {
   private AccessResponse commitReservedWrite(
       Replica replica, WriteQueue queue, PendingWrite write, long bodyBytes)
       throws IOException, InterruptedException {
-    Optional<DiskSpace.Reservation> reservation = diskSpace.getGroupSpace().tryReserveWrite(bodyBytes);
+    Optional<DiskSpace.Reservation> reservation =
+        diskSpace.getGroupSpace().tryReserveWrite(bodyBytes);
     if (reservation.isEmpty()) {
       return diskSpace.getGroupSpace().acceptsContent()
           ? createRetry(replica.getRecord(), "writes in flight may use the remaining disk space")

@@ -1,7 +1,5 @@
 package dev.mover.storage.health;
 
-import dev.mover.storage.replica.SpacePriority;
-import dev.mover.storage.replica.GroupSpace;
 import com.google.protobuf.Empty;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.StorageReport;
@@ -10,6 +8,8 @@ import dev.mover.rpc.RpcException;
 import dev.mover.rpc.service.StorageMethods;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.DiskSpace;
+import dev.mover.storage.replica.GroupSpace;
+import dev.mover.storage.replica.SpacePriority;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -53,9 +53,13 @@ public final class GroupSpaceMonitor {
       groupSpace.setLevel(GroupSpace.Level.AMPLE);
     } else {
       long appendingCount =
-          reports.stream().filter(report -> report.getLeader() || report.getAcceptsEntries()).count();
+          reports.stream()
+              .filter(report -> report.getLeader() || report.getAcceptsEntries())
+              .count();
       groupSpace.setLevel(
-          isMajority((int) appendingCount, status) ? GroupSpace.Level.FULL : GroupSpace.Level.BLOCKED);
+          isMajority((int) appendingCount, status)
+              ? GroupSpace.Level.FULL
+              : GroupSpace.Level.BLOCKED);
     }
     if (status.leader() && isFull && hasMajorityWithSpace) {
       transferLeadership(reportsWithSpace);
@@ -70,8 +74,7 @@ public final class GroupSpaceMonitor {
       return;
     }
     long[] freeBytes = reports.stream().mapToLong(StorageReport::getFreeBytes).sorted().toArray();
-    groupSpace
-        .setFollowerSpace(freeBytes[freeBytes.length - requiredCount], releasedBytes);
+    groupSpace.setFollowerSpace(freeBytes[freeBytes.length - requiredCount], releasedBytes);
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.mover.storage.health;
 
-import dev.mover.storage.replica.SpacePriority;
 import dev.mover.protocol.LeadershipReport;
 import dev.mover.protocol.NodeBottleneck;
 import dev.mover.protocol.StorageReport;
@@ -13,6 +12,7 @@ import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.replica.DiskSpace;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaSet;
+import dev.mover.storage.replica.SpacePriority;
 import dev.mover.storage.state.NamespaceState;
 import dev.mover.storage.transfer.ReplicaRepairer;
 import java.security.SecureRandom;

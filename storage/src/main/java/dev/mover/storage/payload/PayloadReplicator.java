@@ -1,6 +1,5 @@
 package dev.mover.storage.payload;
 
-import dev.mover.storage.replica.SpacePriority;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.Empty;
 import dev.mover.protocol.NodeAddress;
@@ -17,6 +16,7 @@ import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.peer.ReplicatePayloadsRequest;
 import dev.mover.storage.replica.DiskSpace;
+import dev.mover.storage.replica.SpacePriority;
 import dev.mover.storage.spi.ProgressListener;
 import java.io.IOException;
 import java.io.InputStream;
@@ -271,7 +271,10 @@ public final class PayloadReplicator {
       Failpoints.reach("storage.fetchPayload");
       call.awaitResponse();
       diskSpace.checkSpace(SpacePriority.REPLICATION, payload.getSizeBytes());
-      store.receivePayload(payload, call.getResponseBody(), byteCount -> diskSpace.checkSpace(SpacePriority.REPLICATION, byteCount));
+      store.receivePayload(
+          payload,
+          call.getResponseBody(),
+          byteCount -> diskSpace.checkSpace(SpacePriority.REPLICATION, byteCount));
       lastSourceAddress = address;
       return true;
     } catch (IOException e) {

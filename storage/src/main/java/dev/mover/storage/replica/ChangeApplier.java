@@ -4,7 +4,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.Payload;
-import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.replica.ReplicaFault;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.memory.MemoryBudget;
@@ -79,8 +78,7 @@ final class ChangeApplier {
         store != null
             && !store.needsSyncToApply()
             // A volume only takes references to the chunks, or copies short runs.
-            && (byteCount < MAX_INLINE_BYTES
-                || files.isVolume())
+            && (byteCount < MAX_INLINE_BYTES || files.isVolume())
             && !applyLock.isLocked();
     return canApplyInline || pendingChanges.isHalfFull();
   }
@@ -118,8 +116,8 @@ final class ChangeApplier {
   }
 
   /** See {@link Replica#decideWrites}. */
-  Optional<List<WriteDecision>> decideWrites(long version, List<Change> precedingChanges, List<PreparedWrite> writes)
-      throws IOException {
+  Optional<List<WriteDecision>> decideWrites(
+      long version, List<Change> precedingChanges, List<PreparedWrite> writes) throws IOException {
     applyLock.lock();
     try {
       // The handle of each prepared write keeps the store open.
@@ -127,7 +125,9 @@ final class ChangeApplier {
       long missingCount = version - store.getVersionedDigest().version();
       int count = precedingChanges.size();
       return missingCount >= 0 && missingCount <= count
-          ? Optional.of(store.decideWritesAfter(precedingChanges.subList(count - (int) missingCount, count), writes))
+          ? Optional.of(
+              store.decideWritesAfter(
+                  precedingChanges.subList(count - (int) missingCount, count), writes))
           : Optional.empty();
     } finally {
       applyLock.unlock();
@@ -148,7 +148,8 @@ final class ChangeApplier {
         Change change = pendingChanges.peekChangeAfter(version);
         if (change != null && !hasPayloads(change)) {
           pendingChanges.dropThrough(version + 1);
-        } else if (change != null && (version < targetVersion || diskSpace.hasSpace(SpacePriority.FLUSH))) {
+        } else if (change != null
+            && (version < targetVersion || diskSpace.hasSpace(SpacePriority.FLUSH))) {
           version = applyChange(store, change);
           pendingChanges.dropThrough(version);
         } else if (version < targetVersion) {

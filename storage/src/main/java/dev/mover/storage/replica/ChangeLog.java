@@ -19,6 +19,8 @@ public interface ChangeLog {
   /** Makes a follower apply the committed changes without the usual delay. Does not block. */
   default void requestCommits() {}
 
-  /** Makes the applied entries durable here. A leader applies one that its followers have synced. */
+  /**
+   * Makes the applied entries durable here. A leader applies one that its followers have synced.
+   */
   default void flushAppliedEntries() {}
 }

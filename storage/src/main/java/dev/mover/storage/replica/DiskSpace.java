@@ -1,8 +1,8 @@
 package dev.mover.storage.replica;
 
-import dev.mover.runtime.memory.MemoryBudget;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.runtime.file.FileSystemUsage;
+import dev.mover.runtime.memory.MemoryBudget;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -157,7 +157,9 @@ public final class DiskSpace {
 
   /** Measures whether small replicas fit whose content has {@code byteCount} bytes in all. */
   public boolean hasSpaceForReplicas(int replicaCount, long byteCount) {
-    return measureSpace(SpacePriority.CONTENT, byteCount + replicaCount * INODES_PER_SMALL_REPLICA * BLOCK_BYTES)
+    return measureSpace(
+            SpacePriority.CONTENT,
+            byteCount + replicaCount * INODES_PER_SMALL_REPLICA * BLOCK_BYTES)
         && replicaCount <= getFreeReplicaCount();
   }
 

@@ -192,8 +192,8 @@ public final class Replica {
    * Validates {@code writes} against {@code version}, the version of the last of {@code
    * precedingChanges} if there are any. Returns empty unless those lead the store to it.
    */
-  public Optional<List<WriteDecision>> decideWrites(long version, List<Change> precedingChanges, List<PreparedWrite> writes)
-      throws IOException {
+  public Optional<List<WriteDecision>> decideWrites(
+      long version, List<Change> precedingChanges, List<PreparedWrite> writes) throws IOException {
     return applier.decideWrites(version, precedingChanges, writes);
   }
 

@@ -23,8 +23,8 @@ import dev.mover.storage.spi.ResourceStore;
 import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SavedReplicas;
 import dev.mover.storage.spi.SnapshotSource;
-import dev.mover.storage.spi.WriteBackGate;
 import dev.mover.storage.spi.VersionedDigest;
+import dev.mover.storage.spi.WriteBackGate;
 import dev.mover.storage.spi.WriteBuffer;
 import java.io.IOException;
 import java.nio.file.LinkOption;
@@ -117,7 +117,8 @@ final class ReplicaFiles {
     DiskSpace space = context.diskSpace();
     space.expectBytes(byteCount);
     return space.hasSpace(SpacePriority.FLUSH)
-        || (mayUseLastResort && space.hasSpace(SpacePriority.LAST_RESORT, byteCount + METADATA_BYTES));
+        || (mayUseLastResort
+            && space.hasSpace(SpacePriority.LAST_RESORT, byteCount + METADATA_BYTES));
   }
 
   /**
@@ -158,7 +159,9 @@ final class ReplicaFiles {
   /** Saved data is never deleted, so only a few chunks of it may use the reserve. */
   private void checkSpaceForSavedData(long byteCount) throws InsufficientSpaceException {
     DiskSpace space = context.diskSpace();
-    if (!space.hasSpace(byteCount <= MAX_SMALL_SAVED_BYTES ? SpacePriority.REPLICATION : SpacePriority.CONTENT, byteCount)) {
+    if (!space.hasSpace(
+        byteCount <= MAX_SMALL_SAVED_BYTES ? SpacePriority.REPLICATION : SpacePriority.CONTENT,
+        byteCount)) {
       throw new InsufficientSpaceException(
           "saving its unexpected data needs %d bytes above storage.reservedSpace, but %d are free"
               .formatted(byteCount, space.getFreeBytes()));
@@ -369,8 +372,7 @@ final class ReplicaFiles {
 
   SavedDataTarget getSavedDataTarget() {
     return new SavedDataTarget(
-        context.layout().getSavedDataPath(replica.getId()),
-        this::checkSpaceForSavedData);
+        context.layout().getSavedDataPath(replica.getId()), this::checkSpaceForSavedData);
   }
 
   SavedDataTarget.SpaceCheck getUndoSpaceCheck() {
@@ -418,7 +420,10 @@ final class ReplicaFiles {
     Path expectedPath = context.layout().getExpectedPath(record);
     boolean exists = DurableFiles.exists(path);
     WriteBuffer previous = store == null ? null : store.findWriteBuffer().orElse(null);
-    if (previous == null || record.getState() != CopyState.QUARANTINED || !canDeferFlush() || !exists) {
+    if (previous == null
+        || record.getState() != CopyState.QUARANTINED
+        || !canDeferFlush()
+        || !exists) {
       previous = null;
       flushIfUsable();
       if (needsFlush()) {

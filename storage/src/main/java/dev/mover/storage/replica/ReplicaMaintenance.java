@@ -1,10 +1,9 @@
 package dev.mover.storage.replica;
 
-import dev.mover.protocol.CopyState;
-import dev.mover.protocol.ResourceKind;
-import java.util.Optional;
 import com.google.common.annotations.VisibleForTesting;
 import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.CopyState;
+import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.concurrent.ParallelTasks;
@@ -21,11 +20,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -179,7 +178,8 @@ public final class ReplicaMaintenance {
     CopyRecord record = replica.getRecord();
     // The sweep would have to read the whole image again.
     boolean isVolumeInQuarantine =
-        record.getState() == CopyState.QUARANTINED && record.getSpec().getKind() == ResourceKind.VOLUME;
+        record.getState() == CopyState.QUARANTINED
+            && record.getSpec().getKind() == ResourceKind.VOLUME;
     return record.hasSuccessor()
         && replica.canDeferFlush()
         && (isVolumeInQuarantine || replicas.hasRecentDeletion());

@@ -1,8 +1,8 @@
 package dev.mover.storage.spi;
 
 import com.google.common.base.Preconditions;
-import dev.mover.protocol.Change;
 import com.google.protobuf.ByteString;
+import dev.mover.protocol.Change;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

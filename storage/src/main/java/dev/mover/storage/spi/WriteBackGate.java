@@ -16,8 +16,8 @@ public interface WriteBackGate {
 
   /**
    * Precedes a write of applied changes that may allocate {@code allocationBytes}. Waits until this
-   * member's own log holds them: after a power loss, only that tells an interrupted write from
-   * that of another program.
+   * member's own log holds them: after a power loss, only that tells an interrupted write from that
+   * of another program.
    */
   void admitWrite(long allocationBytes) throws InsufficientSpaceException;
 }

@@ -5,8 +5,8 @@ import java.nio.file.Path;
 
 /**
  * The unflushed changes of a store that keeps them in memory, and whose redo cannot erase a
- * modification of its files. An old copy in such a store can be verified and
- * deleted without first writing its last changes.
+ * modification of its files. An old copy in such a store can be verified and deleted without first
+ * writing its last changes.
  */
 @FunctionalInterface
 public interface WriteBuffer {

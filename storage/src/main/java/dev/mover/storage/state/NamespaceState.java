@@ -1,6 +1,5 @@
 package dev.mover.storage.state;
 
-import dev.mover.storage.replica.SpacePriority;
 import com.google.common.base.Ticker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
@@ -18,7 +17,6 @@ import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.Payload;
 import dev.mover.protocol.Receipt;
-import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.SealCheck;
 import dev.mover.protocol.namespace.ChangeIndex;
 import dev.mover.protocol.namespace.Copies;
@@ -42,6 +40,7 @@ import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.replica.DiskSpace;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaSet;
+import dev.mover.storage.replica.SpacePriority;
 import dev.mover.storage.transfer.ReplicaRepairer;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -63,7 +63,8 @@ public final class RemainderService {
       Failpoints.reach("storage.receiveRemainder", request.getCopy().getResourceId());
     }
     Replica replica = replicas.findReplica(request.getCopy()).orElse(null);
-    if (replica == null || (request.getPrecedesSeal() && !diskSpace.getGroupSpace().acceptsContent())) {
+    if (replica == null
+        || (request.getPrecedesSeal() && !diskSpace.getGroupSpace().acceptsContent())) {
       return AppendRemainderResponse.getDefaultInstance();
     }
     appendChanges(replica, request.getRange());

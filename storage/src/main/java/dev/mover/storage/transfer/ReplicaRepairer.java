@@ -1,6 +1,5 @@
 package dev.mover.storage.transfer;
 
-import dev.mover.storage.replica.SpacePriority;
 import com.google.common.collect.MapMaker;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
@@ -22,6 +21,7 @@ import dev.mover.storage.replica.DiskSpace;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.replica.ReplicaUnavailableException;
+import dev.mover.storage.replica.SpacePriority;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.InsufficientSpaceException;
 import java.io.IOException;
@@ -364,7 +364,8 @@ public final class ReplicaRepairer {
       List<NodeAddress> members,
       CopyId sourceCopy,
       Consumer<IOException> failureListener) {
-    TransferObserver observer = byteCount -> diskSpace.checkSpace(SpacePriority.REPLICATION, byteCount);
+    TransferObserver observer =
+        byteCount -> diskSpace.checkSpace(SpacePriority.REPLICATION, byteCount);
     NodeAddress previousSource = lastSource;
     for (NodeAddress member :
         members.contains(previousSource) ? preferMember(previousSource, members) : members) {

@@ -1,6 +1,5 @@
 package dev.mover.storage.transfer;
 
-import dev.mover.storage.replica.SpacePriority;
 import com.google.protobuf.BoolValue;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
@@ -22,6 +21,7 @@ import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaHandle;
 import dev.mover.storage.replica.ReplicaSet;
 import dev.mover.storage.replica.ReplicaUnavailableException;
+import dev.mover.storage.replica.SpacePriority;
 import dev.mover.storage.spi.VersionedDigest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -65,7 +65,9 @@ public final class RestoreService {
         _ -> pool,
         request -> request.getCopy().getResourceId(),
         this::handleRestore);
-    server.register(PeerMethods.IS_DISK_FULL, _ -> BoolValue.of(!diskSpace.measureSpace(SpacePriority.CONTENT, 0)));
+    server.register(
+        PeerMethods.IS_DISK_FULL,
+        _ -> BoolValue.of(!diskSpace.measureSpace(SpacePriority.CONTENT, 0)));
   }
 
   private RestoreProgress handleRestore(RestoreRequest request)

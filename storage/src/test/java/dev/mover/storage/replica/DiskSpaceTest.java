@@ -1,19 +1,19 @@
 package dev.mover.storage.replica;
 
-import dev.mover.storage.spi.SavedDataTarget;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.util.List;
-import org.junit.jupiter.api.io.TempDir;
-import dev.mover.protocol.CopyRecord;
-import dev.mover.protocol.namespace.Copies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.namespace.Copies;
 import dev.mover.runtime.file.FileSystemUsage;
 import dev.mover.storage.spi.InsufficientSpaceException;
+import dev.mover.storage.spi.SavedDataTarget;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -90,8 +90,10 @@ final class DiskSpaceTest {
   private static SavedDataTarget.SpaceCheck createSavedDataCheck(Path directory, long usableBytes)
       throws IOException {
     DiskSpace space = new DiskSpace(() -> new FileSystemUsage(usableBytes, 200 * GIB, 0, 0), GIB);
-    return TestReplicas.createReplicaSet(Files.createDirectory(directory), space, new FakeResourceStore())
-        .advanceReplica(CopyRecord.newBuilder().setId(Copies.createId("0".repeat(32), 1)).build(), List.of())
+    return TestReplicas.createReplicaSet(
+            Files.createDirectory(directory), space, new FakeResourceStore())
+        .advanceReplica(
+            CopyRecord.newBuilder().setId(Copies.createId("0".repeat(32), 1)).build(), List.of())
         .getRewriter()
         .getSavedDataTarget()
         .spaceCheck();

@@ -25,7 +25,9 @@ final class GroupSpaceTest {
 
   @BeforeEach
   void createLedger() throws IOException {
-    disk = new DiskSpace(() -> new FileSystemUsage(64 * MIB + freeBytes, 2 * AMPLE_BYTES, 0, 0), 64 * MIB);
+    disk =
+        new DiskSpace(
+            () -> new FileSystemUsage(64 * MIB + freeBytes, 2 * AMPLE_BYTES, 0, 0), 64 * MIB);
     space = new GroupSpace(disk, budget, 64 * MIB);
   }
 

@@ -80,7 +80,7 @@ final class NbdTransmission {
     this.barrier = barrier;
     this.memory = memory;
     this.reader = reader;
-    readMerger = new ReadMerger(reader);
+    readMerger = new ReadMerger(reader, replies::sendRepliesOf);
     this.writer = writer;
   }
 

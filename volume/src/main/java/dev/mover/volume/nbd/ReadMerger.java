@@ -1,5 +1,6 @@
 package dev.mover.volume.nbd;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.mover.runtime.time.Deadline;
 import dev.mover.volume.BlockRead;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * Merges the small reads of one connection into batches, each of which costs storage one call and
@@ -24,10 +26,13 @@ final class ReadMerger {
       BlockRead read, HoldClock.Hold hold, CompletableFuture<ByteString> result) {}
 
   private final VolumeReader reader;
+  private final Executor replyRunner;
   private final Queue<QueuedRead> queue = new ArrayDeque<>();
   private int senderCount;
 
-  ReadMerger(VolumeReader reader) {
+  /** {@code replyRunner} runs the completion of reads, and may then block to send their replies. */
+  ReadMerger(VolumeReader reader, Executor replyRunner) {
+    this.replyRunner = replyRunner;
     this.reader = reader;
   }
 
@@ -48,10 +53,19 @@ final class ReadMerger {
 
   private synchronized void enqueueRead(QueuedRead read) {
     queue.add(read);
-    if (senderCount < MAX_BATCHES_IN_FLIGHT) {
+    startSender();
+  }
+
+  private synchronized void startSender() {
+    if (senderCount < MAX_BATCHES_IN_FLIGHT && !queue.isEmpty()) {
       senderCount++;
-      Thread.ofVirtual().name("nbd-read").start(this::sendBatches);
+      Thread.ofVirtual().name("nbd-read").start(this::sendNextBatch);
     }
+  }
+
+  private synchronized void replaceSender() {
+    senderCount--;
+    startSender();
   }
 
   private void startAlone(QueuedRead queued, Deadline deadline) {
@@ -60,23 +74,22 @@ final class ReadMerger {
         .start(
             () -> {
               try {
-                completeReads(List.of(queued), deadline);
+                fetchResults(Lists.newArrayList(queued), deadline).run();
               } catch (IOException | RuntimeException e) {
                 queued.result.completeExceptionally(e);
               }
             });
   }
 
-  private void sendBatches() {
-    for (List<QueuedRead> batch = takeBatch(); !batch.isEmpty(); batch = takeBatch()) {
-      sendBatch(batch);
+  private void sendNextBatch() {
+    List<QueuedRead> batch = takeBatch();
+    if (batch.isEmpty()) {
+      return;
     }
-  }
-
-  private void sendBatch(List<QueuedRead> batch) {
     List<Deadline> deadlines = batch.stream().map(read -> read.hold.computeDeadline()).toList();
+    Runnable completion = () -> {};
     try {
-      completeReads(batch, deadlines.getFirst());
+      completion = fetchResults(batch, deadlines.getFirst());
     } catch (IOException | RuntimeException e) {
       if (batch.size() == 1) {
         batch.getFirst().result.completeExceptionally(e);
@@ -88,15 +101,23 @@ final class ReadMerger {
       }
       startExpiringReads();
     }
+    // A client that blocks this thread must delay no other read.
+    replaceSender();
+    replyRunner.execute(completion);
   }
 
-  private void completeReads(List<QueuedRead> batch, Deadline deadline) throws IOException {
+  /** Returns the completion of {@code batch}. Once that has run, it no longer holds the data. */
+  private Runnable fetchResults(List<QueuedRead> batch, Deadline deadline) throws IOException {
     List<ByteString> results =
         reader.readData(batch.stream().map(QueuedRead::read).toList(), deadline);
     batch.getFirst().hold.recordProgress();
-    for (int index = 0; index < batch.size(); index++) {
-      batch.get(index).result.complete(results.get(index));
-    }
+    return () -> {
+      for (int index = 0; index < batch.size(); index++) {
+        batch.get(index).result.complete(results.get(index));
+      }
+      results.clear();
+      batch.clear();
+    };
   }
 
   /** Their last attempts would otherwise run a few at a time. */

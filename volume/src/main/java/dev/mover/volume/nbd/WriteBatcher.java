@@ -289,7 +289,8 @@ final class WriteBatcher {
   /** Returns false if the senders exceed their limit. At most one waits, and for a queued write. */
   private boolean awaitBatch() {
     while (senderCount <= getSenderLimit()) {
-      long remainingNanos = queue.element().queuedNanos + GatherPolicy.MAX_WAIT.toNanos() - System.nanoTime();
+      long remainingNanos =
+          queue.element().queuedNanos + GatherPolicy.MAX_WAIT.toNanos() - System.nanoTime();
       if (remainingNanos <= 0 || isBatchReady()) {
         return true;
       }

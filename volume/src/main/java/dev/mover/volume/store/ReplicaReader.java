@@ -12,6 +12,7 @@ import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.ReadOrigin;
 import dev.mover.volume.BlockRead;
+import dev.mover.volume.BulkTasks;
 import dev.mover.volume.ByteStrings;
 import dev.mover.volume.Extent;
 import java.io.DataOutputStream;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -86,11 +88,14 @@ final class ReplicaReader {
 
   private ByteString readData(long startOffset, long endOffset) throws IOException {
     ChunkRange range = ChunkRange.ofBytes(startOffset, endOffset);
-    List<ByteString> parts = new ArrayList<>();
-    for (ChunkContent content : replica.readGroups(files, range, Caching::forClientAccess)) {
-      parts.add(content.getVerifiedData(files.getHasher(), files.getDirectory()));
-    }
-    return ByteString.copyFrom(parts)
+    List<ChunkContent> contents = replica.readGroups(files, range, Caching::forClientAccess);
+    ByteString[] parts = new ByteString[contents.size()];
+    BulkTasks.runForRequest(
+        parts.length,
+        index ->
+            parts[index] =
+                contents.get(index).getVerifiedData(files.getHasher(), files.getDirectory()));
+    return ByteString.copyFrom(Arrays.asList(parts))
         .substring(
             (int) (startOffset - range.getOffsetBytes()),
             (int) (endOffset - range.getOffsetBytes()));

@@ -22,8 +22,8 @@ import dev.mover.storage.spi.ProgressListener;
 import dev.mover.storage.spi.ReadFallback;
 import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.SnapshotSource;
-import dev.mover.storage.spi.WriteBackGate;
 import dev.mover.storage.spi.VersionedDigest;
+import dev.mover.storage.spi.WriteBackGate;
 import dev.mover.storage.spi.WriteBuffer;
 import dev.mover.storage.spi.WriteDecision;
 import dev.mover.volume.BlockRead;
@@ -76,12 +76,19 @@ final class VolumeCopyStore implements CopyStore, WriteBuffer {
     this(replica, flushedState, null);
   }
 
-  private VolumeCopyStore(VolumeReplica replica, @Nullable VolumeState flushedState, @Nullable DirtyMarker renamedMarker) throws IOException {
+  private VolumeCopyStore(
+      VolumeReplica replica,
+      @Nullable VolumeState flushedState,
+      @Nullable DirtyMarker renamedMarker)
+      throws IOException {
     this.replica = replica;
     this.flushedState = flushedState;
     files = replica.getFiles();
     try {
-      dirtyMarker = renamedMarker == null ? new DirtyMarker(files.getDirectory()) : renamedMarker.reopenAfterRename(files.getDirectory());
+      dirtyMarker =
+          renamedMarker == null
+              ? new DirtyMarker(files.getDirectory())
+              : renamedMarker.reopenAfterRename(files.getDirectory());
       guard = new OverwriteGuard(files, dirtyMarker);
     } catch (IOException e) {
       files.close();

@@ -1,7 +1,5 @@
 package dev.mover.volume.store;
 
-import java.nio.ByteBuffer;
-import java.util.Objects;
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 import static dev.mover.volume.VolumeGeometry.GROUP_BYTES;
 import static dev.mover.volume.VolumeGeometry.GROUP_CHUNKS;
@@ -22,12 +20,14 @@ import dev.mover.volume.file.SparseFile;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +88,13 @@ final class VolumeFiles implements Closeable {
     long groupCount = geometry.getGroupCount();
     try {
       data = openFile(DATA_FILE, mode, dataBytes);
-      dataFile = new DataFile(data, openFile(DATA_FILE, isReadOnly ? SparseFile.Mode.DIRECT_READ_ONLY : SparseFile.Mode.DIRECT, dataBytes));
+      dataFile =
+          new DataFile(
+              data,
+              openFile(
+                  DATA_FILE,
+                  isReadOnly ? SparseFile.Mode.DIRECT_READ_ONLY : SparseFile.Mode.DIRECT,
+                  dataBytes));
       hashes = openFile(HASH_FILE, mode, groupCount * PAGE_BYTES);
       sums = openFile(SUM_FILE, mode, Math.ceilDiv(groupCount, SUMS_PER_PAGE) * PAGE_BYTES);
     } catch (IOException e) {
@@ -132,7 +138,8 @@ final class VolumeFiles implements Closeable {
   /** Returns these files, or, if they are read-only, the same ones opened for writing. */
   synchronized VolumeFiles openForWriting() throws IOException {
     if (isReadOnly && writableFiles == null) {
-      writableFiles = new VolumeFiles(directory, geometry, hasher, SparseFile.Mode.READ_WRITE, this);
+      writableFiles =
+          new VolumeFiles(directory, geometry, hasher, SparseFile.Mode.READ_WRITE, this);
     }
     return Objects.requireNonNullElse(writableFiles, this);
   }
@@ -181,10 +188,14 @@ final class VolumeFiles implements Closeable {
       long chunk = range.start() + index;
       PendingChunk content = changes.findChunk(chunk);
       if (content != null) {
-        byte[] hash = hasher.computeHashes(chunk, stored.substring(index * CHUNK_BYTES, (index + 1) * CHUNK_BYTES));
-        if (!content.explainsPrefix(ByteBuffer.wrap(hash).getLong(), ChunkHashes.getPrefix(hashPrefixes, index))) {
+        byte[] hash =
+            hasher.computeHashes(
+                chunk, stored.substring(index * CHUNK_BYTES, (index + 1) * CHUNK_BYTES));
+        if (!content.explainsPrefix(
+            ByteBuffer.wrap(hash).getLong(), ChunkHashes.getPrefix(hashPrefixes, index))) {
           throw new CorruptCopyException(
-              "%s: a write replaces modified data at %s".formatted(directory, new ChunkRange(chunk, chunk + 1)));
+              "%s: a write replaces modified data at %s"
+                  .formatted(directory, new ChunkRange(chunk, chunk + 1)));
         }
       }
     }

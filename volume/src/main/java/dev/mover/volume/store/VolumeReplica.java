@@ -2,6 +2,7 @@ package dev.mover.volume.store;
 
 import com.google.protobuf.ByteString;
 import dev.mover.protocol.Digest;
+import dev.mover.volume.BulkTasks;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -108,9 +109,13 @@ final class VolumeReplica {
       BitSet unread = new BitSet();
       unread.set(0, parts.size());
       for (int passCount = 1; ; passCount++) {
-        for (int index : unread.stream().toArray()) {
-          data[index] = source.readData(parts.get(index), caching.apply(parts.get(index)));
-        }
+        int[] indexes = unread.stream().toArray();
+        BulkTasks.runForRequest(
+            indexes.length,
+            position -> {
+              ChunkRange part = parts.get(indexes[position]);
+              data[indexes[position]] = source.readData(part, caching.apply(part));
+            });
         if (watch.countModifiedGroups() <= MAX_LOCKED_GROUP_COUNT
             || passCount >= MAX_UNLOCKED_PASS_COUNT) {
           lock.readLock().lock();

@@ -296,7 +296,8 @@ class NbdBatchingTest extends AbstractNbdTest {
 
   private List<CompletableFuture<ByteString>> submitReadsWhileStorageIsBlocked() {
     ReadMerger batcher =
-        new ReadMerger(new VolumeReader(access, exports.get(READ_ONLY_EXPORT_NAME), null));
+        new ReadMerger(
+            new VolumeReader(access, exports.get(READ_ONLY_EXPORT_NAME), null), Runnable::run);
     List<CompletableFuture<ByteString>> results = new ArrayList<>();
     access.runWhileBlocked(
         () -> {

@@ -1,11 +1,5 @@
 package dev.mover.volume.store;
 
-import dev.mover.runtime.file.OpenFiles;
-import dev.mover.runtime.file.FileTree;
-import dev.mover.storage.spi.CorruptCopyException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.StandardOpenOption;
 import static dev.mover.volume.TestVolume.createWrite;
 import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
 import static dev.mover.volume.VolumeGeometry.GROUP_BYTES;
@@ -14,16 +8,22 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mover.protocol.Change;
+import dev.mover.runtime.file.FileTree;
+import dev.mover.runtime.file.OpenFiles;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.runtime.time.Conditions;
+import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InsufficientSpaceException;
 import dev.mover.storage.spi.WriteBackGate;
 import dev.mover.volume.BlockWrite;
 import dev.mover.volume.TestVolume;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -255,7 +255,11 @@ final class WriteBackTest {
     volume.getStore().flush();
     for (int round = 0; round < 2; round++) {
       gate.isFull = true;
-      List<BlockWrite> batch = List.of(createWrite(round, 3 * CHUNK_BYTES, 1), BlockWrite.ofZeros(GROUP_BYTES, CHUNK_BYTES), createWrite(4L * GROUP_BYTES, 1, 2));
+      List<BlockWrite> batch =
+          List.of(
+              createWrite(round, 3 * CHUNK_BYTES, 1),
+              BlockWrite.ofZeros(GROUP_BYTES, CHUNK_BYTES),
+              createWrite(4L * GROUP_BYTES, 1, 2));
       model.applyBatch(batch);
       volume.writeBatches(List.of(batch));
       if (hasFailedWrite) {
@@ -269,7 +273,8 @@ final class WriteBackTest {
     model.assertMatches(volume);
     volume.getStore().verifyOverwrittenData();
 
-    assertThat(OpenFiles.findWriters(directory.resolve("data"))).isNotEqualTo(OpenFiles.Writers.SOME);
+    assertThat(OpenFiles.findWriters(directory.resolve("data")))
+        .isNotEqualTo(OpenFiles.Writers.SOME);
     assertThat(Files.readAllBytes(directory.resolve("data"))).isEqualTo(image);
     volume.getStore().flush();
     assertThat(readStoredByte(0)).isOne();
@@ -281,9 +286,13 @@ final class WriteBackTest {
   void modificationUnderAPendingChangeOfARenamedReplicaIsSaved(int offset) throws IOException {
     volume.write(createWrite(0, 2 * CHUNK_BYTES, 1));
     volume.getStore().flush();
-    volume.write(createWrite(0, CHUNK_BYTES, 2), BlockWrite.ofZeros(CHUNK_BYTES, CHUNK_BYTES), createWrite(GROUP_BYTES, 1, 2));
+    volume.write(
+        createWrite(0, CHUNK_BYTES, 2),
+        BlockWrite.ofZeros(CHUNK_BYTES, CHUNK_BYTES),
+        createWrite(GROUP_BYTES, 1, 2));
     renameReplica();
-    try (FileChannel image = FileChannel.open(directory.resolve("data"), StandardOpenOption.WRITE)) {
+    try (FileChannel image =
+        FileChannel.open(directory.resolve("data"), StandardOpenOption.WRITE)) {
       image.write(ByteBuffer.wrap(new byte[] {9}), offset);
     }
 
@@ -294,7 +303,9 @@ final class WriteBackTest {
 
   private void renameReplica() throws IOException {
     directory = Files.move(directory, directory.resolveSibling("quarantined"));
-    volume = new TestVolume(volume.getStore().findWriteBuffer().orElseThrow().reopenAfterRename(directory));
+    volume =
+        new TestVolume(
+            volume.getStore().findWriteBuffer().orElseThrow().reopenAfterRename(directory));
   }
 
   private void awaitWriteBack() {

@@ -242,7 +242,10 @@ final class VolumeCopyStore implements CopyStore, WriteBuffer {
         verifyFiles(checkContent);
         return;
       } catch (CorruptCopyException e) {
-        logger.debug("The pending changes are written, which saves what they replace", e);
+        // A concurrent write-back looks like a modification of the chunks that it replaces.
+        if (!hasWritableFiles()) {
+          throw e;
+        }
       }
     }
     boolean isWritten = tryWriteAll();

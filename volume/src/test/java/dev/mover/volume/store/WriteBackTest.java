@@ -298,6 +298,7 @@ final class WriteBackTest {
 
     assertThatThrownBy(() -> volume.getStore().verifyOldCopy(FileTree.read(directory), false))
         .isInstanceOf(CorruptCopyException.class);
+    volume.getStore().flush();
     assertThat(directory.resolve(OverwrittenChunks.FILE_NAME)).exists();
   }
 

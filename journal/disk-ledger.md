@@ -1,0 +1,26 @@
+# One ledger for disk space
+
+## Problem
+
+Nine predicates of `DiskSpace` and five of `ReplicaFiles` each had their own thresholds over a sampled value. Volume writes in flight and merges were counted in two private counters that did not see each other,
+and pushes in flight were not counted. A committed volume write needed space to be applied, so several fixes served data that could not be.
+
+## Design
+
+| Part | What it replaces |
+|---|---|
+| Four priorities, each with a floor of bytes and of inodes | The thresholds. A caller asks `hasSpace`, `checkSpace` or `tryReserve` with its priority |
+| Every write with content reserves twice its size before its proposal; a merge reserves its output | `WriteCharges` and the merges' counter |
+| An applied change counts as unflushed usage until it is written; a volume counts only the holes that it fills | The size of a memory pool, which also counted overwrites |
+| [Applying needs no space](volume-write-back.md) | The overlay for reads, and the exception for volumes that move out |
+| Members report whether they can append | A follower's assumption that it is needed whenever a majority is below the reserve |
+
+The levels and their values are unchanged. A reservation delays other reservations, but only a measurement reports a namespace as full, because reservations are upper bounds.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| A ballast file, released for an entry that the majority waits for | It only narrows [uncommitted-write-blocks-full-namespace](bugs/uncommitted-write-blocks-full-namespace.md): the admitted writes can exceed any affordable ballast, and the program that filled the disk can take what is released |
+| Reservations for inbound moves on the nodes | The planner counts them against the reported space, which would then include them twice |
+| Allocating for `NO_HOLE` | A move copies only non-zero chunks, so the allocation would have to become versioned state |

@@ -54,12 +54,12 @@ public final class NodeProcess {
     if (config.role() == NodeRole.STORAGE || config.role() == NodeRole.GATEWAY) {
       TimeSlices.shortenAllSlices();
     }
-    String trainedClasses = System.getProperty("mover.trainedClasses");
-    if (trainedClasses != null) {
-      TrainedClasses.initializeClasses(Path.of(trainedClasses), config.role());
-    }
     RunningNode node = RunningNode.start(config);
     HeapPrefaulter.start();
+    String trainedClasses = System.getProperty("mover.trainedClasses");
+    if (trainedClasses != null) {
+      TrainedClasses.startInitialization(Path.of(trainedClasses), config.role(), TrainedClasses.START_DELAY);
+    }
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(() -> closeAndExit(node, getShutdownTimeout(config)), "shutdown"));

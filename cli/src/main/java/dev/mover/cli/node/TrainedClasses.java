@@ -1,7 +1,7 @@
 package dev.mover.cli.node;
 
-import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.runtime.config.NodeRole;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +18,9 @@ import org.slf4j.LoggerFactory;
  * journal/eager-compilation.md.
  */
 final class TrainedClasses {
+  /** A restarted node first catches up, and initializes what that needs. */
+  static final Duration START_DELAY = Duration.ofSeconds(5);
+
   private static final Logger LOG = LoggerFactory.getLogger(TrainedClasses.class);
 
   /** RocksDB's classes are not among these, because they need its library to be loaded first. */
@@ -36,33 +39,28 @@ final class TrainedClasses {
   /** The JDK defines this class in a loader of its own, and its initializer fails in any other. */
   private static final String TRAMPOLINE_NAME = "sun.reflect.misc.Trampoline";
 
-  private static final String OWN_PREFIX = "dev.mover.";
-
   /**
    * The compiler scans its whole queue for each method, so a long queue costs more than the code.
    */
-  private static final Duration CLASS_INTERVAL = Duration.ofMillis(8);
+  private static final Duration CLASS_INTERVAL = Duration.ofMillis(3);
 
   private TrainedClasses() {}
 
   /**
-   * Must precede the node's threads: a library's classes whose initializers refer to each other
-   * deadlock if two threads initialize them. The build rejects such cycles among our own classes,
-   * which follow in the background.
+   * Returns the thread that initializes the classes.
    *
    * @param listFile has one name on each line, in the order of their initialization
    */
-  static void initializeClasses(Path listFile, NodeRole role) throws IOException {
+  @CanIgnoreReturnValue
+  static Thread startInitialization(Path listFile, NodeRole role, Duration delay) throws IOException {
     List<String> names = selectClasses(Files.readAllLines(listFile), role);
-    names.stream()
-        .filter(name -> !name.startsWith(OWN_PREFIX))
-        .forEach(TrainedClasses::initializeClass);
-    Thread.ofPlatform()
+    return Thread.ofPlatform()
         .name("trained-classes")
         .daemon()
         .start(
             () -> {
-              for (String name : Iterables.filter(names, name -> name.startsWith(OWN_PREFIX))) {
+              Uninterruptibles.sleepUninterruptibly(delay);
+              for (String name : names) {
                 Uninterruptibles.sleepUninterruptibly(CLASS_INTERVAL);
                 initializeClass(name);
               }

@@ -1,12 +1,12 @@
 package dev.mover.cli.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.mover.runtime.config.NodeRole;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,11 +29,14 @@ final class TrainedClassesTest {
   }
 
   @Test
-  void skipsClassesThatOnlyTheTrainingRunCouldInitialize(@TempDir Path directory)
-      throws IOException {
-    Path file = Files.write(directory.resolve("classes"), NAMES);
+  void initializesAClassAfterThoseThatOnlyTheTrainingRunCould(@TempDir Path directory)
+      throws Exception {
+    List<String> names = new ArrayList<>(NAMES);
+    names.add("dev.mover.runtime.TrainedClassFixture");
+    Path file = Files.write(directory.resolve("classes"), names);
 
-    assertThatNoException()
-        .isThrownBy(() -> TrainedClasses.initializeClasses(file, NodeRole.GATEWAY));
+    TrainedClasses.startInitialization(file, NodeRole.GATEWAY, Duration.ZERO).join();
+
+    assertThat(System.getProperty("mover.test.isFixtureInitialized")).isEqualTo("true");
   }
 }

@@ -51,6 +51,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Recovery from an outage, and leader failure](overload.md)
 - [The cost of an idle cluster](idle-cost.md)
 - [Heap and compiler flags of the nodes](jvm-flags.md)
+- [Compiling the code of moves before the first drain](eager-compilation.md)
 - [A neighbour's latency beside many refs](neighbour-latency.md)
 
 ## Replication and recovery

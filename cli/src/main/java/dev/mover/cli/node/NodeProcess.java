@@ -58,7 +58,8 @@ public final class NodeProcess {
     HeapPrefaulter.start();
     String trainedClasses = System.getProperty("mover.trainedClasses");
     if (trainedClasses != null) {
-      TrainedClasses.startInitialization(Path.of(trainedClasses), config.role(), TrainedClasses.START_DELAY);
+      TrainedClasses.startInitialization(
+          Path.of(trainedClasses), config.role(), TrainedClasses.START_DELAY);
     }
     Runtime.getRuntime()
         .addShutdownHook(

@@ -52,7 +52,8 @@ final class TrainedClasses {
    * @param listFile has one name on each line, in the order of their initialization
    */
   @CanIgnoreReturnValue
-  static Thread startInitialization(Path listFile, NodeRole role, Duration delay) throws IOException {
+  static Thread startInitialization(Path listFile, NodeRole role, Duration delay)
+      throws IOException {
     List<String> names = selectClasses(Files.readAllLines(listFile), role);
     return Thread.ofPlatform()
         .name("trained-classes")

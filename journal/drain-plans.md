@@ -11,7 +11,8 @@ A dry run predicted 1.4 s for a drain of 7.8 s.
 
 **Admission is derived, not stored.** A stored state QUEUED would need a command for every turn, a new value in an API enum, and a rule for a drain that blocks its slot.
 Instead each coordinator computes from the directory's listing which drains may begin moves, and gives the scheduler a record that is PAUSED, or has a share of the bandwidth. The scheduler needed no change for plans or windows.
-A plan runs one drain for each available destination. The cap of 16 is a guess: the directory's rate with more drains was not measured.
+A plan runs one drain for each available destination. That alone would hold back the fourth of four sources with slow links beside three idle destinations, so a drain whose source reports a bottleneck lets one more run while some destination reports none.
+The cap of 16 is a guess: the directory's rate with more drains was not measured.
 
 **Space is counted twice, for different purposes.**
 

@@ -1463,6 +1463,7 @@ components:
         skippedNamespaces: {type: array, items: {type: string}}
         emptyNodes: {type: array, items: {type: string}}
         uncheckedNodes: {type: array, items: {type: string}}
+        estimatedRemainingMillis: {oneOf: [{type: integer, format: int64}, {type: 'null'}]}
         emptyHosts: {type: array, items: {type: string}}
         drains: {type: array, items: {$ref: '#/components/schemas/Drain'}}
     DrainChange:

@@ -106,9 +106,12 @@ final class DrainDriver implements MoveObserver {
   synchronized void acceptDrain(DrainAdmission.Decision decision, ClusterWork work) {
     drain = decision.drain();
     admissionLimit = decision.limit();
-    scheduler.refreshClusterMoves(drain, work.unfinishedMoves());
-    scheduler.setClaims(SpaceClaims.computePriorClaims(work, drain));
-    beginMoves();
+    // Most drains of a large plan wait, and need neither.
+    if (drain.getState() == DrainRecord.State.RUNNING) {
+      scheduler.refreshClusterMoves(drain, work.unfinishedMoves());
+      scheduler.setClaims(SpaceClaims.computePriorClaims(work, drain));
+      beginMoves();
+    }
   }
 
   String getNamespace() {

@@ -4,7 +4,9 @@ import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.LiveDrain;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceStatus;
+import dev.mover.protocol.NodeBottleneck;
 import dev.mover.protocol.directory.DailyWindows;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -12,9 +14,10 @@ import java.util.Map;
 
 /**
  * Decides which drains may begin moves now. A plan runs its drains in order, one for each available
- * destination, and divides its bandwidth among them. A drain gives up its slot while it cannot
- * begin a move, so that its last moves overlap with the next drain and a blocked drain delays no
- * other. Every coordinator derives the same decisions from the directory's listing.
+ * destination and one more for each that its own source limits, and divides its bandwidth among
+ * them. A drain gives up its slot while it cannot begin a move, so that its last moves overlap with
+ * the next drain and a blocked drain delays no other. Every coordinator derives the same decisions
+ * from the directory's listing.
  */
 public final class DrainAdmission {
   /**
@@ -34,6 +37,7 @@ public final class DrainAdmission {
 
   private final ClusterWork work;
   private final Map<String, LiveDrain.Limit> limitsByDrainId = new HashMap<>();
+  private final Map<String, List<DrainRecord>> slotUsersByPlanId = new HashMap<>();
   private final Map<String, Integer> copyingCountsByPlanId = new HashMap<>();
 
   public DrainAdmission(ClusterWork work) {
@@ -43,18 +47,17 @@ public final class DrainAdmission {
       moveCountsByNamespace.merge(move.getSource().getNamespace(), 1, Integer::sum);
       moveCountsByNamespace.merge(move.getDestination().getNamespace(), 1, Integer::sum);
     }
-    Map<String, Integer> usedSlotCounts = new HashMap<>();
     for (DrainRecord drain :
         work.drains().stream()
             .sorted(Comparator.comparingInt(DrainRecord::getPlanIndex))
             .toList()) {
-      LiveDrain.Limit limit = findLimit(drain, usedSlotCounts.getOrDefault(drain.getPlanId(), 0));
+      LiveDrain.Limit limit = findLimit(drain);
       limitsByDrainId.put(drain.getId(), limit);
       boolean isAdmitted =
           drain.getState() == DrainRecord.State.RUNNING && limit == LiveDrain.Limit.NONE;
       if (isAdmitted
           && usesSlot(drain, moveCountsByNamespace.getOrDefault(drain.getNamespace(), 0))) {
-        usedSlotCounts.merge(drain.getPlanId(), 1, Integer::sum);
+        slotUsersByPlanId.computeIfAbsent(drain.getPlanId(), _ -> new ArrayList<>()).add(drain);
       }
       if (drain.getActiveCount() > 0 || (isAdmitted && drain.getRemainingCount() > 0)) {
         copyingCountsByPlanId.merge(drain.getPlanId(), 1, Integer::sum);
@@ -78,13 +81,13 @@ public final class DrainAdmission {
     return new Decision(effective.build(), limit);
   }
 
-  /** Returns how many drains of a plan with {@code destinations} run at a time. */
+  /** Returns how many drains of a plan with {@code destinations} run at a time, at least. */
   static int countSlots(List<NamespaceStatus> destinations) {
     return Math.clamp(
         destinations.stream().filter(NamespaceStatus::getAvailable).count(), 1, MAX_SLOT_COUNT);
   }
 
-  private LiveDrain.Limit findLimit(DrainRecord drain, int usedSlotCount) {
+  private LiveDrain.Limit findLimit(DrainRecord drain) {
     if (drain.getState() != DrainRecord.State.RUNNING || drain.getRemainingCount() == 0) {
       return LiveDrain.Limit.NONE;
     }
@@ -92,9 +95,33 @@ public final class DrainAdmission {
         || !DailyWindows.isOpen(drain.getWindow(), work.nowMillis() + VALIDITY_MILLIS)) {
       return LiveDrain.Limit.WINDOW;
     }
-    return !drain.getPlanId().isEmpty() && usedSlotCount >= countSlots(work.listDestinations(drain))
-        ? LiveDrain.Limit.PLAN
-        : LiveDrain.Limit.NONE;
+    return drain.getPlanId().isEmpty() || hasFreeSlot(drain)
+        ? LiveDrain.Limit.NONE
+        : LiveDrain.Limit.PLAN;
+  }
+
+  /**
+   * Once the destinations are the limit, the sources report none, and the additional drains wait
+   * again.
+   */
+  private boolean hasFreeSlot(DrainRecord drain) {
+    List<DrainRecord> users = slotUsersByPlanId.getOrDefault(drain.getPlanId(), List.of());
+    List<NamespaceStatus> destinations = work.listDestinations(drain);
+    boolean hasIdleDestination =
+        destinations.stream().anyMatch(status -> status.getAvailable() && !isSaturated(status));
+    long limitedCount =
+        users.stream()
+            .flatMap(user -> work.findNamespace(user.getNamespace()).stream())
+            .filter(DrainAdmission::isSaturated)
+            .count();
+    return users.size()
+        < Math.min(
+            MAX_SLOT_COUNT, countSlots(destinations) + (hasIdleDestination ? limitedCount : 0));
+  }
+
+  private static boolean isSaturated(NamespaceStatus status) {
+    return status.getReportsList().stream()
+        .anyMatch(report -> report.getBottleneck() != NodeBottleneck.NODE_BOTTLENECK_NONE);
   }
 
   /** A drain that has moved resources, but has no move now, waits for something else. */

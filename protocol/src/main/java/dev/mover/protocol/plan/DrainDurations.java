@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.PriorityQueue;
 
 /**
@@ -68,6 +69,35 @@ public final class DrainDurations {
             drain.getPlannedBytes() - copiedBytes);
     return DailyWindows.computeElapsedMillis(
         drain.getWindow(), nowMillis, Math.round(correction * workMillis));
+  }
+
+  /** Returns the time until the running ones of {@code plan} end, with the limits of the first. */
+  public static Optional<Long> estimateRemainingMillis(ClusterWork work, List<DrainRecord> plan) {
+    List<DrainRecord> running =
+        plan.stream().filter(drain -> drain.getState() == DrainRecord.State.RUNNING).toList();
+    if (running.isEmpty()) {
+      return Optional.empty();
+    }
+    DrainRecord first = running.getFirst();
+    PlanDrainRequest limits =
+        PlanDrainRequest.newBuilder()
+            .setConcurrency(first.getConcurrency())
+            .setMaxBytesPerSecond(first.getMaxBytesPerSecond())
+            .setWindow(first.getWindow())
+            .build();
+    List<PlanDrainResponse.Source> sources =
+        running.stream()
+            .map(
+                drain ->
+                    PlanDrainResponse.Source.newBuilder()
+                        .setResourceCount(drain.getRemainingCount())
+                        .setBytes(Math.max(0, drain.getPlannedBytes() - drain.getMovedBytes()))
+                        .build())
+            .toList();
+    return Optional.of(
+        new DrainDurations(work.drains(), work.nowMillis())
+            .estimatePlanMillis(
+                limits, sources, DrainAdmission.countSlots(work.listDestinations(first))));
   }
 
   /** Returns the rate at which bytes have arrived since the baseline of a running drain, or 0. */

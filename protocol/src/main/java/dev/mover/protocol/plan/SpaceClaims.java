@@ -52,7 +52,12 @@ public final class SpaceClaims {
    * Returns the bytes, by namespace, that {@code drain} leaves to drains with fewer destinations.
    */
   public static Map<String, Long> computePriorClaims(ClusterWork work, DrainRecord drain) {
-    SpaceClaims claims = new SpaceClaims(work);
+    List<DrainRecord> others =
+        work.drains().stream()
+            .filter(other -> !other.getDestinationsList().equals(drain.getDestinationsList()))
+            .toList();
+    SpaceClaims claims =
+        new SpaceClaims(new ClusterWork(work.namespaces(), others, List.of(), work.nowMillis()));
     var _ = claims.addDrains(work.listDestinations(drain).size() - 1);
     return claims.claimedBytesByName;
   }

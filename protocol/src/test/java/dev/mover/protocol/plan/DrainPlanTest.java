@@ -7,9 +7,11 @@ import dev.mover.protocol.LiveDrain.Limit;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
+import dev.mover.protocol.NodeBottleneck;
 import dev.mover.protocol.PlanDrainRequest;
 import dev.mover.protocol.PlanDrainResponse;
 import dev.mover.protocol.Route;
+import dev.mover.protocol.StorageReport;
 import dev.mover.protocol.directory.DailyWindows;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -50,6 +52,40 @@ final class DrainPlanTest {
         status ->
             status.toBuilder().setAvailable(!status.getRecord().getName().equals("b")).build());
     assertThat(listDecisions().getLast().limit()).isEqualTo(Limit.NONE);
+  }
+
+  @Test
+  void drainThatItsSourceLimitsLetsAnotherRunUntilTheDestinationsAreTheLimit() {
+    addDestination("new", GIB);
+    List.of("a", "b", "c").forEach(name -> addDrain(name, 0).setPlanId("plan"));
+    StorageReport saturated =
+        StorageReport.newBuilder().setBottleneck(NodeBottleneck.NODE_BOTTLENECK_UPLINK).build();
+
+    namespaces.set(1, namespaces.get(1).toBuilder().addReports(saturated).build());
+    assertThat(listDecisions())
+        .extracting(DrainAdmission.Decision::limit)
+        .containsExactly(Limit.NONE, Limit.NONE, Limit.PLAN);
+
+    namespaces.set(0, namespaces.get(0).toBuilder().addReports(saturated).build());
+    assertThat(listDecisions())
+        .extracting(DrainAdmission.Decision::limit)
+        .containsExactly(Limit.NONE, Limit.PLAN, Limit.PLAN);
+  }
+
+  @Test
+  void remainingTimeOfAPlanIncludesTheDrainsThatWait() {
+    addDestination("new", 1000 * GIB);
+    addDrain("done", 0)
+        .setState(DrainRecord.State.COMPLETED)
+        .setMovedBytes(100 * GIB)
+        .setFinishedAtMillis(HOUR_MILLIS);
+    addDrain("a", 100 * GIB).setMovedBytes(50 * GIB);
+    addDrain("b", 100 * GIB);
+    ClusterWork work = createWork();
+
+    assertThat(DrainDurations.estimateRemainingMillis(work, work.drains()).orElseThrow())
+        .isBetween(89 * HOUR_MILLIS / 60, 90 * HOUR_MILLIS / 60);
+    assertThat(DrainDurations.estimateRemainingMillis(work, work.drains().subList(0, 1))).isEmpty();
   }
 
   @Test

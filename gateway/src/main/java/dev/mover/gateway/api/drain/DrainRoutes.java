@@ -23,6 +23,8 @@ import dev.mover.protocol.LiveMovesRequest;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.directory.Drains;
+import dev.mover.protocol.plan.ClusterWork;
+import dev.mover.protocol.plan.DrainDurations;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Comparator;
@@ -116,8 +118,17 @@ public final class DrainRoutes {
   private PlanStatusView describePlan(List<DrainRecord> drains) throws IOException {
     List<DrainView> views = inspector.describeDrains(drains);
     ClusterView cluster = topology.refreshCompleteView();
+    ClusterWork work =
+        new ClusterWork(
+            cluster.getNamespacesList(),
+            ClusterWorkReader.listDrains(directory),
+            List.of(),
+            System.currentTimeMillis());
     return PlanStatusView.from(
-        views, cluster, DirectoryCalls.listUncheckedNamespaces(directory, cluster));
+        views,
+        cluster,
+        DirectoryCalls.listUncheckedNamespaces(directory, cluster),
+        DrainDurations.estimateRemainingMillis(work, drains).orElse(0L));
   }
 
   private DrainView updateDrain(ApiRequest request, UpdateDrain.Action action) throws IOException {

@@ -7,17 +7,22 @@ import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.NodeAddress;
+import dev.mover.protocol.plan.DrainStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The JSON form of several drains.
  *
  * @param state the first of FAILED, RUNNING, PAUSED, CANCELLED and COMPLETED that a drain has
+ * @param estimatedRemainingMillis null unless a drain is running, and none that has resources is
+ *     blocked
  * @param safeToSwitchOff every one of the namespaces is EMPTY
  * @param emptyNodes the members of the EMPTY namespaces
  * @param emptyHosts the hosts that run only such nodes, and so can be switched off
@@ -32,6 +37,7 @@ record PlanStatusView(
     long movedBytes,
     long plannedBytes,
     long bytesPerSecond,
+    @Nullable Long estimatedRemainingMillis,
     boolean safeToSwitchOff,
     List<String> emptyNodes,
     List<String> emptyHosts,
@@ -46,7 +52,10 @@ record PlanStatusView(
           DrainRecord.State.COMPLETED);
 
   static PlanStatusView from(
-      List<DrainView> drains, ClusterView cluster, List<NamespaceRecord> withUncheckedNodes) {
+      List<DrainView> drains,
+      ClusterView cluster,
+      List<NamespaceRecord> withUncheckedNodes,
+      long plannedMillis) {
     Set<String> emptyNames =
         drains.stream()
             .filter(drain -> drain.status().safeToSwitchOff())
@@ -81,11 +90,28 @@ record PlanStatusView(
         drains.stream().mapToLong(DrainView::movedBytes).sum(),
         drains.stream().mapToLong(DrainView::plannedBytes).sum(),
         drains.stream().mapToLong(DrainView::bytesPerSecond).sum(),
+        estimateRemainingMillis(drains, plannedMillis),
         !drains.isEmpty() && emptyNames.size() == drains.size(),
         emptyNodes.stream().map(NodeAddress::getNodeId).toList(),
         List.copyOf(Sets.difference(listHosts(emptyNodes), listHosts(otherNodes))),
         uncheckedNodes,
         drains);
+  }
+
+  /** A running drain's own estimate has its present speed, but omits the drains after it. */
+  private static @Nullable Long estimateRemainingMillis(
+      List<DrainView> drains, long plannedMillis) {
+    if (plannedMillis == 0
+        || drains.stream()
+            .anyMatch(
+                drain ->
+                    drain.remainingCount() > 0
+                        && drain.status().verdict() == DrainStatus.Verdict.BLOCKED)) {
+      return null;
+    }
+    return drains.stream()
+        .mapToLong(drain -> Objects.requireNonNullElse(drain.estimatedRemainingMillis(), 0L))
+        .reduce(Math.ceilDiv(plannedMillis, 1000) * 1000, Math::max);
   }
 
   private static Set<String> listHosts(List<NodeAddress> nodes) {

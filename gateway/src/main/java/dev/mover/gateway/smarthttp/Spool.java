@@ -35,6 +35,11 @@ class Spool implements ResourceAccess.RequestBody, Closeable {
   private static final int FIRST_READ_BYTES = 16 << 10;
   private static final int BUFFER_BYTES = 64 << 10;
 
+  /** Each access to the file takes two thread switches, which cost more than copying 64 KiB. */
+  private static final int LARGE_BUFFER_BYTES = 448 << 10;
+
+  private static final long MIN_BYTES_FOR_LARGE_BUFFER = 2 << 20;
+
   /** The JDK copies all that remains of a write for each part that a socket accepts. */
   private static final int MAX_WRITE_BYTES = 320 << 10;
 
@@ -84,7 +89,13 @@ class Spool implements ResourceAccess.RequestBody, Closeable {
       limit = Math.min(4 * limit, headBytes);
     }
     try (MemoryReservation bufferMemory = account.tryReserve(BUFFER_BYTES)) {
-      byte[] buffer = new byte[bufferMemory == null ? UNRESERVED_BUFFER_BYTES : BUFFER_BYTES];
+      int bufferBytes = bufferMemory == null ? UNRESERVED_BUFFER_BYTES : BUFFER_BYTES;
+      if (bufferMemory != null
+          && mayUseLargeBuffer(expectedBytes)
+          && bufferMemory.tryResize(LARGE_BUFFER_BYTES)) {
+        bufferBytes = LARGE_BUFFER_BYTES;
+      }
+      byte[] buffer = new byte[bufferBytes];
       for (int length; (length = input.readNBytes(buffer, 0, buffer.length)) > 0; ) {
         appendToTail(buffer, 0, length);
         sizeBytes += length;
@@ -160,7 +171,15 @@ class Spool implements ResourceAccess.RequestBody, Closeable {
 
   @Override
   public void writeTo(OutputStream output) throws IOException {
-    writeTo(output, BUFFER_BYTES);
+    try (MemoryReservation buffer =
+        mayUseLargeBuffer(sizeBytes) ? account.tryReserve(LARGE_BUFFER_BYTES) : null) {
+      writeTo(output, buffer == null ? BUFFER_BYTES : LARGE_BUFFER_BYTES);
+    }
+  }
+
+  private boolean mayUseLargeBuffer(long contentBytes) {
+    return contentBytes >= MIN_BYTES_FOR_LARGE_BUFFER
+        && account.hasSpareMemory(LARGE_BUFFER_BYTES, /* percent= */ 50);
   }
 
   /** The caller has reserved a {@code bufferBytes} above the default. */

@@ -99,6 +99,15 @@ class LfsImportExportTest extends ImportTestBase {
     assertCloneMatches(name + "-copy");
   }
 
+  @Test
+  void copyOfARepositoryHasItsObjects() throws Exception {
+    importSource(work, name);
+
+    runner.runJson("repo copy %s %s-copy --wait".formatted(name, name));
+
+    assertCloneMatches(name + "-copy");
+  }
+
   private String formatImport(Path source, String destination) {
     return "repo import %s --name %s --state-dir %s/state"
         .formatted(source, destination, directory);

@@ -23,8 +23,8 @@ but repeated purges could then make it start over for ever.
 | Cause | Delay |
 |---|---|
 | A purge or a prune | 30 s, so that a script that purges many resources causes few checkpoints |
-| The deletion of an old copy | `log.checkpointInterval`, and three times that while a drain deletes copies. A later purge in another namespace could not reach this log |
-| A start or a state transfer | The same. It replaces a stored request, at the price of one more checkpoint for each start |
+| The deletion of an old copy | 3 minutes, and 9 while a drain deletes copies. A later purge in another namespace could not reach this log |
+| A start or a state transfer | The same. It replaces a stored request, at the price of one more checkpoint for each start. Requesting it only with a loaded checkpoint missed a member that had none, whose tombstones rejected the replayed purge |
 
 An erasure costs one checkpoint and one preallocated segment of 16 MiB.
 

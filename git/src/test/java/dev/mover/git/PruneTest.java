@@ -114,6 +114,27 @@ final class PruneTest extends RepositoryFixture {
     repository.store.verifyInFull();
   }
 
+  @Test
+  void keepsTheReflogThatGrowsDuringThePrune() throws IOException {
+    pushChange();
+    ObjectId garbage = pushAndDeleteCommit("garbage");
+    List<String> youngIds = new ArrayList<>();
+    repository.replicationListener =
+        () -> {
+          // Only after the first round: the gate may be closed during the others.
+          for (int count = youngIds.size() < 70 ? 70 : 0; count > 0; count--) {
+            youngIds.add(pushAndDeleteCommit("young " + youngIds.size()).name());
+          }
+          return 0;
+        };
+
+    repository.finishRepack(repository.preparePrune(Duration.ZERO));
+
+    assertThat(youngIds).hasSize(70);
+    assertThat(repository.listStoredIds()).containsAll(youngIds).doesNotContain(garbage.name());
+    repository.store.verifyInFull();
+  }
+
   /** The first row is a gateway whose clock is ahead of the leader's, and the second one behind. */
   @ParameterizedTest
   @CsvSource({"7200000, 3600000", "-7200000, 1"})

@@ -364,10 +364,7 @@ public final class StorageNode implements Closeable {
           reclaimer.finishAllDeletions();
           payloadCollector.collectPayloads();
         });
-    startTask(
-        "erasure",
-        HOUSEKEEPING_INTERVAL,
-        () -> state.beginErasureIfDue(settings.get(Settings.LOG_CHECKPOINT_INTERVAL)));
+    startTask("erasure", HOUSEKEEPING_INTERVAL, state::beginErasureIfDue);
     // A member that is not ready also opens sessions, and its state transfer waits for their end.
     tasks.add(
         PeriodicTask.start(

@@ -31,9 +31,17 @@ public final class ReflogReader {
   /** Returns the ids of all blobs of {@code reflog}, after reading each. No ref reaches them. */
   @CanIgnoreReturnValue
   public static List<ObjectId> listBlobIds(Reflog reflog, BlobReader blobs) throws IOException {
+    return listBlobIds(reflog, 0, blobs);
+  }
+
+  /** Leaves out blobs that existed when the reflog had {@code startPosition} entries. */
+  @CanIgnoreReturnValue
+  public static List<ObjectId> listBlobIds(Reflog reflog, long startPosition, BlobReader blobs)
+      throws IOException {
     List<ObjectId> ids = new ArrayList<>();
     ReflogReader reader = new ReflogReader(reflog, blobs);
-    while (reader.segment.getLinksCount() > 0) {
+    while (reader.segment.getLinksCount() > 0
+        && reader.segment.getFirstPosition() >= startPosition) {
       ids.add(getBlobId(reader.segment.getLinks(0)));
       reader.followLink(reader.segment.getLinks(0));
     }

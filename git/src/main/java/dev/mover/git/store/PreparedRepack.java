@@ -1,6 +1,7 @@
 package dev.mover.git.store;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.mover.git.pack.Pack;
@@ -15,6 +16,8 @@ import dev.mover.protocol.Payload;
 import dev.mover.protocol.namespace.PruneRules;
 import dev.mover.runtime.RandomIds;
 import dev.mover.runtime.memory.MemoryAccount;
+import dev.mover.runtime.memory.MemoryUnavailableException;
+import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.ProgressListener;
@@ -22,11 +25,14 @@ import dev.mover.storage.spi.RetryableException;
 import dev.mover.storage.spi.WriteDecision;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * New packs for a whole repository, as payloads. Like a move, it handles the bulk while writes run,
@@ -34,10 +40,12 @@ import java.util.concurrent.Semaphore;
  * closed until {@link #close}. See journal/garbage-collection.md.
  */
 final class PreparedRepack implements PreparedWrite {
+  private static final Logger LOG = LoggerFactory.getLogger(PreparedRepack.class);
+
   /** A search takes up to half of the working memory. */
   private static final Semaphore SEARCH_PERMITS = new Semaphore(1, /* fair= */ true);
 
-  private static final int MAX_OPEN_ROUND_COUNT = 6;
+  private static final int MAX_OPEN_ROUND_COUNT = 12;
   private static final Duration SHORT_ROUND_DURATION = Duration.ofMillis(200);
   private static final int MAX_OVERHEAD_BYTES = 64;
 
@@ -75,6 +83,11 @@ final class PreparedRepack implements PreparedWrite {
       return prepared;
     } catch (IOException | RuntimeException e) {
       prepared.close();
+      if (e instanceof InvalidRequestException
+          && e.getCause() instanceof MemoryUnavailableException cause) {
+        throw new InvalidRequestException(
+            cause.getMessage() + "; move the repository to a namespace with larger heaps", e);
+      }
       throw e;
     }
   }
@@ -164,15 +177,36 @@ final class PreparedRepack implements PreparedWrite {
     if (erasesData()) {
       gate.awaitEarlierWrites(listener);
     }
-    for (int round = 0; round < MAX_OPEN_ROUND_COUNT; round++) {
-      Stopwatch duration = Stopwatch.createStarted();
-      writeRemainder(builder);
-      if (duration.elapsed().compareTo(SHORT_ROUND_DURATION) < 0) {
-        break;
-      }
-    }
+    catchUpWithWrites(builder);
+    Stopwatch sinceClosing = Stopwatch.createStarted();
     gate.closeGate(() -> applied.getState().versionedDigest().version(), listener);
     writeRemainder(builder);
+    LOG.info(
+        "A repack wrote {} packs with {} objects, and has held writes for {}",
+        packs.size(),
+        Lists.transform(packs, Pack::getObjectCount),
+        sinceClosing);
+  }
+
+  /** Returns once a remainder is short, or has stopped shrinking at a size that the gate allows. */
+  private void catchUpWithWrites(RepackBuilder builder) throws IOException {
+    Duration previous = ChronoUnit.FOREVER.getDuration();
+    for (int round = 1; ; round++) {
+      Stopwatch stopwatch = Stopwatch.createStarted();
+      writeRemainder(builder);
+      Duration duration = stopwatch.elapsed();
+      boolean isLast = round == MAX_OPEN_ROUND_COUNT;
+      if (duration.compareTo(SHORT_ROUND_DURATION) < 0
+          || ((isLast || duration.compareTo(previous) >= 0)
+              && duration.multipliedBy(2).compareTo(RepackGate.MAX_CLOSED_DURATION) < 0)) {
+        return;
+      }
+      if (isLast) {
+        throw new InvalidRequestException(
+            "pushes arrive faster than a repack copies them, so nothing was changed; repeat it later, or after 'repo policy --read-only'");
+      }
+      previous = duration;
+    }
   }
 
   /** Adds a pack with the objects that the current state needs and the earlier packs lack. */

@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.eclipse.jgit.lib.ObjectId;
 
 /**
  * Writes the packs that replace those of a repository, and proves each before it is used. Each pack
@@ -57,6 +58,9 @@ final class RepackBuilder {
 
   /** The inputs whose objects are all in an earlier pack, if nothing is pruned. */
   private final Set<Pack> copiedInputs = Sets.newIdentityHashSet();
+
+  /** The earlier packs have the blobs and the kept objects of this many reflog entries. */
+  private long copiedEntryCount;
 
   /** Drops no object if {@code keptReflogPosition} is empty. {@code listener} is thread-safe. */
   RepackBuilder(OptionalLong keptReflogPosition, MemoryAccount account, ProgressListener listener) {
@@ -110,6 +114,7 @@ final class RepackBuilder {
         verifyPrune(state, reader, outputs, earlierPacks);
       }
       copiedInputs.addAll(wholeInputs);
+      copiedEntryCount = openReflog(state, reader).getPosition();
       return record;
     }
   }
@@ -135,11 +140,10 @@ final class RepackBuilder {
     collector.addOpaqueRoots(refState.lfsIndex().listRoots());
     collector.addRoots(state.listRoots());
     if (keptReflogPosition.isPresent()) {
-      ReflogReader.BlobReader blobs = id -> reader.readObject(id).content();
-      collector.addRoots(ReflogReader.listBlobIds(refState.reflog(), blobs));
+      collector.addRoots(listNewReflogBlobs(state, reader));
       ReflogRoots.visitIds(
-          new ReflogReader(refState.reflog(), blobs),
-          keptReflogPosition.getAsLong(),
+          openReflog(state, reader),
+          getFirstNewKeptPosition(),
           (id, _) -> collector.addRoots(reader.findObject(id) == null ? List.of() : List.of(id)));
     }
     collector.addAllObjects(wholeInputs);
@@ -203,10 +207,25 @@ final class RepackBuilder {
       RepositoryState state, ObjectReader inputs, List<Pack> outputs, List<Pack> earlierPacks)
       throws IOException {
     new ConnectivityCheck(outputs, earlierPacks).checkRoots(state.listRoots());
-    state.verifyReflog(outputs);
     try (ObjectReader reader = new ObjectReader(outputs, List.of())) {
-      ReflogRoots.verifyRoots(
-          state.refState().reflog(), keptReflogPosition.orElseThrow(), reader, inputs);
+      var _ = listNewReflogBlobs(state, reader);
+      ReflogRoots.verifyRoots(state.refState().reflog(), getFirstNewKeptPosition(), reader, inputs);
     }
+  }
+
+  /** Throws if {@code reader} lacks one. */
+  private List<ObjectId> listNewReflogBlobs(RepositoryState state, ObjectReader reader)
+      throws IOException {
+    return ReflogReader.listBlobIds(
+        state.refState().reflog(), copiedEntryCount, id -> reader.readObject(id).content());
+  }
+
+  private long getFirstNewKeptPosition() {
+    return Math.max(keptReflogPosition.orElseThrow(), copiedEntryCount);
+  }
+
+  private static ReflogReader openReflog(RepositoryState state, ObjectReader reader)
+      throws IOException {
+    return new ReflogReader(state.refState().reflog(), id -> reader.readObject(id).content());
   }
 }

@@ -24,7 +24,7 @@ final class RepackGate {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
   /** Refused writes are held by their gateways, for twice as long by default. */
-  private static final Duration MAX_CLOSED_DURATION = Duration.ofSeconds(10);
+  static final Duration MAX_CLOSED_DURATION = Duration.ofSeconds(10);
 
   /** A write that was decided may never be committed. */
   private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(1);

@@ -2,7 +2,6 @@ package dev.mover.storage.state;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
-import com.google.common.collect.Comparators;
 import java.time.Duration;
 
 /**
@@ -11,10 +10,13 @@ import java.time.Duration;
  */
 final class ErasureSchedule {
   /** Deletions within this time share one erasure. */
-  static final Duration MIN_DELAY = Duration.ofSeconds(30);
+  static final Duration URGENT_DELAY = Duration.ofSeconds(30);
 
-  /** An erasure needs a checkpoint, which would flush the replicas that a drain is deleting. */
-  private static final int DRAIN_DELAY_FACTOR = 3;
+  /** The default interval of checkpoints. It leaves two minutes for one that an erasure needs. */
+  static final Duration DELAY = Duration.ofMinutes(3);
+
+  /** That checkpoint would flush the replicas that a drain is deleting. */
+  private static final Duration DRAIN_DELAY = DELAY.multipliedBy(3);
 
   private final Stopwatch sinceRequest;
   private final Stopwatch sinceUrgentRequest;
@@ -39,13 +41,10 @@ final class ErasureSchedule {
   }
 
   /** Returns true once for all requests so far, when one of them is due. */
-  synchronized boolean pollErasure(Duration checkpointInterval, boolean isDeletingInBulk) {
-    Duration delay =
-        Comparators.max(
-            MIN_DELAY, checkpointInterval.multipliedBy(isDeletingInBulk ? DRAIN_DELAY_FACTOR : 1));
+  synchronized boolean pollErasure(boolean isDeletingInBulk) {
     boolean isDue =
-        sinceRequest.elapsed().compareTo(delay) >= 0
-            || sinceUrgentRequest.elapsed().compareTo(MIN_DELAY) >= 0;
+        sinceRequest.elapsed().compareTo(isDeletingInBulk ? DRAIN_DELAY : DELAY) >= 0
+            || sinceUrgentRequest.elapsed().compareTo(URGENT_DELAY) >= 0;
     if (isDue) {
       sinceRequest.reset();
       sinceUrgentRequest.reset();

@@ -44,7 +44,6 @@ import dev.mover.storage.replica.SpacePriority;
 import dev.mover.storage.transfer.ReplicaRepairer;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -145,11 +144,11 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
   }
 
   /** An erasure needs new log files, and so waits for disk space. */
-  public void beginErasureIfDue(Duration checkpointInterval) {
+  public void beginErasureIfDue() {
     if (diskSpace.hasSpace(SpacePriority.FLUSH)
-        && erasures.pollErasure(checkpointInterval, replicas.isDeletingInBulk())) {
+        && erasures.pollErasure(replicas.isDeletingInBulk())) {
       long lastIndex = group.getStatus().lastIndex();
-      payloads.expireUnreferencedPayloads(ErasureSchedule.MIN_DELAY, lastIndex);
+      payloads.expireUnreferencedPayloads(ErasureSchedule.URGENT_DELAY, lastIndex);
       awaitedIndex.accumulateAndGet(lastIndex, Math::max);
       group.getLog().requestErasure();
     }

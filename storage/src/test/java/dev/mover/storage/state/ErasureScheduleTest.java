@@ -7,8 +7,6 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 final class ErasureScheduleTest {
-  private static final Duration INTERVAL = Duration.ofMinutes(3);
-
   private long nowNanos;
   private final ErasureSchedule schedule =
       new ErasureSchedule(
@@ -22,24 +20,24 @@ final class ErasureScheduleTest {
   @Test
   void drainPostponesTheErasureOfOldCopiesButNotThatOfAPurge() {
     schedule.requestErasure();
-    nowNanos += INTERVAL.toNanos();
-    assertThat(schedule.pollErasure(INTERVAL, /* isDeletingInBulk= */ true)).isFalse();
+    nowNanos += ErasureSchedule.DELAY.toNanos();
+    assertThat(schedule.pollErasure(/* isDeletingInBulk= */ true)).isFalse();
 
     schedule.requestUrgentErasure();
-    nowNanos += ErasureSchedule.MIN_DELAY.toNanos();
+    nowNanos += ErasureSchedule.URGENT_DELAY.toNanos();
 
-    assertThat(schedule.pollErasure(INTERVAL, /* isDeletingInBulk= */ true)).isTrue();
+    assertThat(schedule.pollErasure(/* isDeletingInBulk= */ true)).isTrue();
     nowNanos += Duration.ofDays(1).toNanos();
-    assertThat(schedule.pollErasure(INTERVAL, /* isDeletingInBulk= */ false)).isFalse();
+    assertThat(schedule.pollErasure(/* isDeletingInBulk= */ false)).isFalse();
   }
 
   @Test
   void laterRequestsDoNotPostponeAnErasure() {
     schedule.requestErasure();
-    nowNanos += INTERVAL.toNanos() - 1;
+    nowNanos += ErasureSchedule.DELAY.toNanos() - 1;
     schedule.requestErasure();
-    assertThat(schedule.pollErasure(INTERVAL, /* isDeletingInBulk= */ false)).isFalse();
+    assertThat(schedule.pollErasure(/* isDeletingInBulk= */ false)).isFalse();
     nowNanos++;
-    assertThat(schedule.pollErasure(INTERVAL, /* isDeletingInBulk= */ false)).isTrue();
+    assertThat(schedule.pollErasure(/* isDeletingInBulk= */ false)).isTrue();
   }
 }

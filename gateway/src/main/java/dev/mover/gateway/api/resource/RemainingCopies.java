@@ -2,6 +2,8 @@ package dev.mover.gateway.api.resource;
 
 import com.google.common.collect.ImmutableList;
 import dev.mover.directory.Topology;
+import dev.mover.protocol.NamespaceRecord;
+import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.ReconcileRequest;
 import dev.mover.protocol.ReconcileResponse;
 import dev.mover.rpc.RpcException;
@@ -17,7 +19,7 @@ import java.util.stream.Stream;
 
 /** Finds the data of a resource that a purge or a prune does not remove. */
 final class RemainingCopies {
-  private static final Duration LISTING_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration LISTING_TIMEOUT = Duration.ofSeconds(15);
   private static final int NAMESPACE_CONCURRENCY = 16;
 
   /** {@code state} is that of a copy, or SAVED for files that a repair has set aside. */
@@ -28,7 +30,11 @@ final class RemainingCopies {
   /** Lists the saved files of {@code resourceId}. No record names their namespaces. */
   static List<View> listSavedData(Topology topology, String resourceId) throws IOException {
     List<String> namespaces =
-        topology.getNamespaces().stream().map(status -> status.getRecord().getName()).toList();
+        topology.getNamespaces().stream()
+            .map(NamespaceStatus::getRecord)
+            .filter(record -> record.getCondition() == NamespaceRecord.Condition.NORMAL)
+            .map(NamespaceRecord::getName)
+            .toList();
     Queue<View> views = new ConcurrentLinkedQueue<>();
     ParallelTasks.runAllCalls(
         namespaces,

@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.zip.Deflater;
 import org.eclipse.jgit.internal.storage.pack.PackWriter;
 import org.eclipse.jgit.lib.NullProgressMonitor;
 import org.eclipse.jgit.storage.pack.PackConfig;
@@ -48,6 +49,8 @@ public final class DeltaPackWriter {
     if (searchesDeltas) {
       objects.sort(Comparator.comparingInt(SelectedObject::getType));
       reserveSearchMemory(reader.getMemory(), objects.size(), config);
+    } else {
+      config.setCompressionLevel(Deflater.BEST_SPEED);
     }
     config.setCutDeltaChains(true);
     config.setIndexVersion(2);
@@ -64,7 +67,7 @@ public final class DeltaPackWriter {
     }
   }
 
-  /** Takes at most five eighths of the pool, so that pushes and fetches continue. */
+  /** Adds threads only up to half of the pool, so that large pushes and fetches continue. */
   private static void reserveSearchMemory(WorkingMemory memory, int objectCount, PackConfig config)
       throws IOException {
     long poolBytes = memory.getAccount().getMaxReservationBytes();

@@ -62,6 +62,26 @@ class BulkCallTest extends RpcFixture {
   }
 
   @Test
+  void callsThatWaitForTheServerShareOneConnection() throws IOException, InterruptedException {
+    int callCount = 40;
+    CountDownLatch started = new CountDownLatch(callCount);
+    server.registerBulk(
+        CUSTOM,
+        (_, _) -> {
+          started.countDown();
+          started.await();
+          throw new RpcException(Status.CORRUPT, "injected failure");
+        });
+    try (FaultProxy proxy = new FaultProxy(server.getPort())) {
+      for (int count = 0; count < callCount; count++) {
+        var _ = client.startBulkCall(proxy.getAddress(), CUSTOM, REQUEST);
+      }
+      started.await();
+      assertThat(proxy.getConnectionCount()).isEqualTo(1);
+    }
+  }
+
+  @Test
   void slowCallHoldsUpNoOtherAndOutlastsTheSilenceTimeout() throws IOException {
     CountDownLatch release = new CountDownLatch(1);
     server.registerBulk(

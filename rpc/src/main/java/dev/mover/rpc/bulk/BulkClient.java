@@ -14,8 +14,9 @@ import javax.net.ssl.SSLException;
 /**
  * Pipelines calls with large responses on persistent streams. Thread-safe.
  *
- * <p>Linux's default buffers limit a TCP connection to about 3 MiB per round trip, so a peer gets
- * more streams as more calls are outstanding. The first ones are filled first, which keeps their
+ * <p>Linux's default buffers limit a TCP connection to about 3 MiB per round trip, and one thread
+ * decrypts it, so a peer gets a further stream while its newest one is near either limit. Calls that only
+ * wait for the server get none, since a stream costs two TLS handshakes. The first streams are filled first, which keeps their
  * congestion windows open.
  */
 public final class BulkClient {
@@ -57,7 +58,8 @@ public final class BulkClient {
         return stream;
       }
     }
-    if (streams.size() == MAX_STREAMS_PER_ADDRESS) {
+    if (streams.size() == MAX_STREAMS_PER_ADDRESS
+        || (!streams.isEmpty() && !streams.getLast().isNearCapacity())) {
       return streams.stream().min(Comparator.comparingInt(BulkStream::getCallCount)).orElseThrow();
     }
     BulkStream stream = new BulkStream(pool, address);

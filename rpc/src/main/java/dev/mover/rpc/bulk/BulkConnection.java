@@ -23,7 +23,7 @@ import java.util.zip.CRC32C;
  * server:  ERROR | RESPONSE (body length, message) DATA*
  * </pre>
  *
- * Calls are answered in any order. The server sends KEEPALIVE while it has any.
+ * The checksum is 0 under TLS. Calls are answered in any order. The server sends KEEPALIVE while it has any.
  */
 final class BulkConnection implements AutoCloseable {
   private static final int HEADER_BYTES = 13;
@@ -33,29 +33,33 @@ final class BulkConnection implements AutoCloseable {
   record Header(FrameType type, int callId, int payloadBytes) {}
 
   private final ByteTransport transport;
+  private final long roundTripNanos;
   private final ByteBuffer inputHeader = ByteBuffer.allocate(HEADER_BYTES);
   private final ReentrantLock writeLock = new ReentrantLock();
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
-  BulkConnection(ByteTransport transport) {
+  private BulkConnection(ByteTransport transport, long roundTripNanos) {
     this.transport = transport;
+    this.roundTripNanos = roundTripNanos;
   }
 
   static BulkConnection upgradeAsClient(
       Connection connection, SocketBuffers.SilenceListener listener) throws IOException {
     sendUpgrade(connection);
+    long startNanos = System.nanoTime();
     FrameType type = connection.reader.readFrame();
+    long roundTripNanos = System.nanoTime() - startNanos;
     if (type != FrameType.UPGRADE) {
       throw new ProtocolException("expected an UPGRADE frame, received " + type);
     }
-    return switchTransport(connection, /* isClient= */ true, listener);
+    return new BulkConnection(switchTransport(connection, /* isClient= */ true, listener), roundTripNanos);
   }
 
   /** The current frame of {@code connection} is the client's UPGRADE. */
   static BulkConnection upgradeAsServer(
       Connection connection, SocketBuffers.SilenceListener listener) throws IOException {
     sendUpgrade(connection);
-    return switchTransport(connection, /* isClient= */ false, listener);
+    return new BulkConnection(switchTransport(connection, /* isClient= */ false, listener), 0);
   }
 
   /** Returns the length-prefixed {@code strings}, followed by {@code message}. */
@@ -133,6 +137,11 @@ final class BulkConnection implements AutoCloseable {
     }
   }
 
+  /** Returns how long the client waited for the answer to its UPGRADE frame, and 0 on a server. */
+  long getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
   boolean isWriting() {
     return writeLock.isLocked();
   }
@@ -151,18 +160,20 @@ final class BulkConnection implements AutoCloseable {
   }
 
   /** The first session has no unread input, because each side has waited for the other's frame. */
-  private static BulkConnection switchTransport(
+  private static ByteTransport switchTransport(
       Connection connection, boolean isClient, SocketBuffers.SilenceListener listener)
       throws IOException {
     String peerFingerprint = connection.reader.decodePayload().readString();
     SocketBuffers socket = new SocketBuffers(connection.getTcpSocket(), isClient, listener);
-    return new BulkConnection(
-        connection.isEncrypted()
+    return connection.isEncrypted()
             ? TlsRecords.runHandshake(socket, isClient, peerFingerprint)
-            : socket);
+            : socket;
   }
 
-  private static int computeChecksum(ByteBuffer header, ByteBuffer payload) {
+  private int computeChecksum(ByteBuffer header, ByteBuffer payload) {
+    if (transport.detectsCorruption()) {
+      return 0;
+    }
     CRC32C checksum = new CRC32C();
     checksum.update(header.slice(Integer.BYTES, HEADER_BYTES - Integer.BYTES));
     checksum.update(payload.duplicate());

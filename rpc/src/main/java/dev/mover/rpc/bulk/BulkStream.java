@@ -35,6 +35,12 @@ final class BulkStream {
   /** That limit is one of records, and a frame's header has its own. This also bounds call ids. */
   private static final int MIN_FRAME_COST_BYTES = 16 << 10;
 
+  // At either rate, a stream counts as near its capacity.
+  private static final long BYTES_PER_ROUND_TRIP = 256 << 10;
+
+  private static final long BYTES_PER_MILLISECOND = 256 << 10;
+  private static final long RATE_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+
   private final ConnectionPool pool;
   private final String address;
 
@@ -46,6 +52,12 @@ final class BulkStream {
   private int nextCallId;
   private long receivedBytes;
   private boolean isClosed;
+
+  private long roundTripNanos;
+
+  private long intervalStartNanos = System.nanoTime();
+  private long intervalBytes;
+  private double bytesPerNanosecond;
 
   /** The intervals of the current silence during which a call was waiting. */
   private int unansweredIntervalCount;
@@ -61,6 +73,13 @@ final class BulkStream {
 
   synchronized int getCallCount() {
     return calls.size();
+  }
+
+  /** Returns whether a further stream could raise the rate of the last interval. */
+  synchronized boolean isNearCapacity() {
+    updateRate();
+    return bytesPerNanosecond * roundTripNanos >= BYTES_PER_ROUND_TRIP
+        || bytesPerNanosecond * 1e6 >= BYTES_PER_MILLISECOND;
   }
 
   /** Returns empty if the stream has closed. Does not wait for the connection. */
@@ -131,6 +150,7 @@ final class BulkStream {
   /** Returns the calls that were waiting for it. */
   private synchronized List<BulkCall<?>> attachConnection(BulkConnection upgraded) {
     connection = upgraded;
+    roundTripNanos = upgraded.getRoundTripNanos();
     return List.copyOf(calls.values());
   }
 
@@ -162,11 +182,22 @@ final class BulkStream {
 
   private synchronized BulkCall<?> getCall(BulkConnection.Header header) throws ProtocolException {
     receivedBytes += header.payloadBytes() + MIN_FRAME_COST_BYTES;
+    intervalBytes += header.payloadBytes();
+    updateRate();
     BulkCall<?> call = calls.get(header.callId());
     if (call == null) {
       throw new ProtocolException("frame of unknown call " + header.callId());
     }
     return call;
+  }
+
+  private void updateRate() {
+    long elapsedNanos = System.nanoTime() - intervalStartNanos;
+    if (elapsedNanos >= Math.max(RATE_INTERVAL_NANOS, roundTripNanos)) {
+      bytesPerNanosecond = (double) intervalBytes / elapsedNanos;
+      intervalStartNanos += elapsedNanos;
+      intervalBytes = 0;
+    }
   }
 
   private synchronized void removeCall(BulkCall<?> call) {

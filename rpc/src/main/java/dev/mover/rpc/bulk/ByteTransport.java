@@ -12,6 +12,9 @@ interface ByteTransport extends AutoCloseable {
 
   void flush() throws IOException;
 
+  /** Returns whether a read fails if a byte was changed in transit. */
+  boolean detectsCorruption();
+
   /** Is called once. Ends the blocked calls of other threads. */
   @Override
   void close();

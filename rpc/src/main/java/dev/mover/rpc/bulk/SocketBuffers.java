@@ -52,23 +52,27 @@ final class SocketBuffers implements ByteTransport {
     target.position(target.position() + count);
   }
 
-  /** Returns the bytes that were received and not yet consumed. */
-  ByteBuffer getInput() {
-    return input;
+  int getInputBufferBytes() {
+    return input.capacity();
   }
 
-  /** Returns the free part of the buffer that {@link #flush} sends. */
-  ByteBuffer getOutput() {
-    return output;
+  int getOutputBufferBytes() {
+    return output.capacity();
   }
 
-  /** Adds at least one byte to {@link #getInput}. */
-  void fillInput() throws IOException {
-    input.compact().flip();
+  /** Appends at least one byte to {@code target}, unless that is full. */
+  void readAvailable(ByteBuffer target) throws IOException {
+    if (!input.hasRemaining()) {
+      fillInput();
+    }
+    copyBytes(input, target);
+  }
+
+  private void fillInput() throws IOException {
     for (int intervalCount = 1; ; intervalCount++) {
       int count;
       try {
-        count = inputStream.read(input.array(), input.limit(), input.capacity() - input.limit());
+        count = inputStream.read(input.array());
       } catch (SocketTimeoutException _) {
         listener.handleSilence(intervalCount);
         continue;
@@ -76,15 +80,15 @@ final class SocketBuffers implements ByteTransport {
       if (count <= 0) {
         throw new SocketException("connection closed by the peer");
       }
-      input.limit(input.limit() + count);
+      input.position(0).limit(count);
       return;
     }
   }
 
   @Override
   public void readFully(ByteBuffer target) throws IOException {
-    for (copyBytes(input, target); target.hasRemaining(); copyBytes(input, target)) {
-      fillInput();
+    while (target.hasRemaining()) {
+      readAvailable(target);
     }
   }
 
@@ -99,6 +103,11 @@ final class SocketBuffers implements ByteTransport {
   public void flush() throws IOException {
     outputStream.write(output.array(), 0, output.position());
     output.clear();
+  }
+
+  @Override
+  public boolean detectsCorruption() {
+    return false;
   }
 
   @Override

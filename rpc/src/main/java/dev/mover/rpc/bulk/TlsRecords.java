@@ -40,20 +40,28 @@ final class TlsRecords implements ByteTransport {
 
   private static final ByteBuffer EMPTY = ByteBuffer.allocate(0);
 
+  private static final int RECORD_BYTES = 16 << 10;
+
   /** A record's plaintext, header and authentication tag. */
-  private static final int MAX_RECORD_BYTES = (16 << 10) + 256;
+  private static final int MAX_RECORD_BYTES = RECORD_BYTES + 256;
 
   private final SocketBuffers socket;
   private final SSLEngine engine;
 
-  /** The unread part of a record that was too large for the reader's buffer. */
-  private final ByteBuffer plaintext = ByteBuffer.allocate(MAX_RECORD_BYTES).flip();
+  // Records are in direct memory, because the engine allocates a copy of any other buffer.
+  private final ByteBuffer input;
+  private final ByteBuffer output;
+
+  /** The call that ends the handshake may also decrypt the start of the peer's data. */
+  private final ByteBuffer earlyData = ByteBuffer.allocate(MAX_RECORD_BYTES);
 
   private boolean isEstablished;
 
   private TlsRecords(SocketBuffers socket, SSLEngine engine) {
     this.socket = socket;
     this.engine = engine;
+    input = ByteBuffer.allocateDirect(socket.getInputBufferBytes()).flip();
+    output = ByteBuffer.allocateDirect(socket.getOutputBufferBytes());
   }
 
   /** Returns the SHA-256 of this process's certificate, in hexadecimal. */
@@ -84,27 +92,31 @@ final class TlsRecords implements ByteTransport {
 
   @Override
   public void readFully(ByteBuffer target) throws IOException {
+    if (earlyData.hasRemaining()) {
+      SocketBuffers.copyBytes(earlyData, target);
+    }
     while (target.hasRemaining()) {
-      if (plaintext.hasRemaining()) {
-        SocketBuffers.copyBytes(plaintext, target);
-      } else if (target.remaining() >= MAX_RECORD_BYTES) {
-        unwrapRecord(target);
-      } else {
-        unwrapIntoPlaintext();
-      }
+      unwrapRecords(target);
     }
   }
 
   @Override
   public void write(ByteBuffer source) throws IOException {
     while (source.hasRemaining()) {
-      wrapRecord(source);
+      wrapRecords(source);
     }
   }
 
   @Override
   public void flush() throws IOException {
+    socket.write(output.flip());
+    output.clear();
     socket.flush();
+  }
+
+  @Override
+  public boolean detectsCorruption() {
+    return true;
   }
 
   /** The engine refuses later calls of other threads. */
@@ -152,7 +164,8 @@ final class TlsRecords implements ByteTransport {
       throw new SSLException("the peer's fingerprint '" + peerFingerprint + "' is malformed", e);
     }
     try {
-      return context.newEngine(ByteBufAllocator.DEFAULT);
+      // Only the engine of a handler processes many records in one call.
+      return context.newHandler(ByteBufAllocator.DEFAULT).engine();
     } finally {
       ReferenceCountUtil.release(context);
     }
@@ -162,45 +175,44 @@ final class TlsRecords implements ByteTransport {
     engine.beginHandshake();
     while (engine.getHandshakeStatus() != HandshakeStatus.NOT_HANDSHAKING) {
       if (engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP) {
-        wrapRecord(EMPTY);
-        socket.flush();
+        wrapRecords(EMPTY);
+        flush();
       } else {
-        unwrapIntoPlaintext();
+        unwrapRecords(earlyData);
       }
     }
+    earlyData.flip();
     isEstablished = true;
   }
 
-  private void unwrapIntoPlaintext() throws IOException {
-    try {
-      unwrapRecord(plaintext.compact());
-    } finally {
-      plaintext.flip();
-    }
-  }
-
-  private void unwrapRecord(ByteBuffer target) throws IOException {
-    if (!socket.getInput().hasRemaining()) {
-      socket.fillInput();
-    }
-    SSLEngineResult result = engine.unwrap(socket.getInput(), target);
+  /** Decrypts what has arrived, up to the end of {@code target}, or waits for more. */
+  private void unwrapRecords(ByteBuffer target) throws IOException {
+    SSLEngineResult result = engine.unwrap(input, target);
     // The engine throws for an invalid record only after its alert has been wrapped.
     if (isEstablished && result.getHandshakeStatus() == HandshakeStatus.NEED_WRAP) {
       throw new SSLException("received an invalid record");
     }
-    SSLEngineResult.Status status = result.getStatus();
-    switch (status) {
-      case OK -> {}
-      case BUFFER_UNDERFLOW -> socket.fillInput();
-      case BUFFER_OVERFLOW, CLOSED -> throw new SSLException("cannot read a record: " + status);
+    if (result.getStatus() == SSLEngineResult.Status.CLOSED) {
+      throw new SSLException("the TLS session is closed");
+    }
+    if (result.bytesConsumed() == 0
+        && result.bytesProduced() == 0
+        && (isEstablished || result.getHandshakeStatus() == HandshakeStatus.NEED_UNWRAP)) {
+      socket.readAvailable(input.compact());
+      input.flip();
     }
   }
 
-  private void wrapRecord(ByteBuffer source) throws IOException {
-    switch (engine.wrap(source, socket.getOutput()).getStatus()) {
-      case OK -> {}
-      case BUFFER_OVERFLOW -> socket.flush();
-      case BUFFER_UNDERFLOW, CLOSED -> throw new SSLException("the TLS session is closed");
+  private void wrapRecords(ByteBuffer source) throws IOException {
+    if (output.remaining() < MAX_RECORD_BYTES) {
+      flush();
     }
+    // The engine expects the overhead of a single record, however many it writes.
+    int length = Math.min(source.remaining(), output.remaining() / MAX_RECORD_BYTES * RECORD_BYTES);
+    SSLEngineResult result = engine.wrap(source.slice(source.position(), length), output);
+    if (result.getStatus() != SSLEngineResult.Status.OK) {
+      throw new SSLException("cannot write a record: " + result.getStatus());
+    }
+    source.position(source.position() + result.bytesConsumed());
   }
 }

@@ -115,6 +115,10 @@ final class AdmissionController {
     return estimator.getLimit(dimensionIndex);
   }
 
+  boolean isCapacityKnown() {
+    return estimator.isCapacityKnown();
+  }
+
   /** Returns the queueing delay of the last interval. */
   double getDelaySeconds() {
     return delaySeconds;
@@ -135,7 +139,9 @@ final class AdmissionController {
       account.reserved.refillBalance(elapsedNanos / 1e9, 0, profile.getBurstSeconds());
     }
     boolean endsInterval = getRemainingIntervalNanos() <= 0;
-    if (endsInterval || nowNanos - counterNanos >= COUNTER_INTERVAL_NANOS) {
+    // Reading a counter costs more than most of the operations that it meters.
+    boolean isLimitRelevant = hadWaiters || estimator.isCapacityKnown();
+    if (endsInterval || (isLimitRelevant && nowNanos - counterNanos >= COUNTER_INTERVAL_NANOS)) {
       chargeCountedUsage();
     }
     if (endsInterval) {

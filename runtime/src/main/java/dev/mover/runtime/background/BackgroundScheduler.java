@@ -37,10 +37,13 @@ public final class BackgroundScheduler {
   private static final long RECLAIM_PRIORITY_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** One write to a socket occupies the link for about this long. */
-  private static final double QUANTUM_SECONDS = 0.0005;
+  private static final double QUANTUM_SECONDS = 0.001;
 
   private static final int MIN_QUANTUM_BYTES = 16 << 10;
   private static final int MAX_QUANTUM_BYTES = 256 << 10;
+
+  /** Until a link has had a queue, its limit follows its use and says nothing about its speed. */
+  private static final int UNMEASURED_QUANTUM_BYTES = 128 << 10;
 
   /** Declared after the constants that its construction reads. */
   public static final BackgroundScheduler PROCESS = new BackgroundScheduler();
@@ -246,7 +249,7 @@ public final class BackgroundScheduler {
   /** Returns how many bytes to send for each {@link #awaitUplink}. */
   public int getUplinkQuantumBytes() {
     return Math.clamp(
-        (long) (uplink.getLimit() * QUANTUM_SECONDS), MIN_QUANTUM_BYTES, MAX_QUANTUM_BYTES);
+        (long) (uplink.getLimit() * QUANTUM_SECONDS), uplink.isCapacityKnown() ? MIN_QUANTUM_BYTES : UNMEASURED_QUANTUM_BYTES, MAX_QUANTUM_BYTES);
   }
 
   /** Waits before {@code byteCount} bytes are sent at once. */

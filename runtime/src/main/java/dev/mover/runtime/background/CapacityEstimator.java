@@ -82,6 +82,16 @@ final class CapacityEstimator {
     return dimensions.get(dimensionIndex).getLimit();
   }
 
+  /** Returns whether a limit is near a capacity that a saturation has shown. */
+  boolean isCapacityKnown() {
+    for (DimensionLimit dimension : dimensions) {
+      if (dimension.isNearCapacity()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the delay above its target that is attributed to other causes. */
   double getToleranceSeconds() {
     return toleranceSeconds;

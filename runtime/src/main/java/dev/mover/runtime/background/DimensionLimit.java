@@ -65,6 +65,10 @@ final class DimensionLimit {
     return isSaturated;
   }
 
+  boolean isNearCapacity() {
+    return limit < capacity * MAX_CREDIT_FACTOR;
+  }
+
   boolean exceedsLimit() {
     return throughput > limit;
   }

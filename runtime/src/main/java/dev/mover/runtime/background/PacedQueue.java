@@ -13,6 +13,7 @@ public final class PacedQueue extends AdmissionQueue {
 
   private final AdmissionController controller;
   private volatile double limit;
+  private volatile boolean isCapacityKnown;
 
   PacedQueue(ResourceProfile profile, DelaySignal delaySignal) {
     controller = new AdmissionController(profile, delaySignal, System.nanoTime());
@@ -33,6 +34,10 @@ public final class PacedQueue extends AdmissionQueue {
     return limit;
   }
 
+  boolean isCapacityKnown() {
+    return isCapacityKnown;
+  }
+
   synchronized void setCounter(UsageCounter counter) {
     controller.setCounter(counter);
   }
@@ -47,6 +52,7 @@ public final class PacedQueue extends AdmissionQueue {
   void advanceTime(long nowNanos, boolean hadWaiters) {
     controller.advanceTime(nowNanos, hadWaiters);
     limit = controller.getLimit(0);
+    isCapacityKnown = controller.isCapacityKnown();
   }
 
   @Override

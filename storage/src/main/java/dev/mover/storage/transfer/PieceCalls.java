@@ -25,11 +25,14 @@ import java.util.function.LongPredicate;
  * Requests pieces on bulk streams. Below feature level 4, each request is an ordinary call, which
  * is never abandoned.
  *
- * @param pollInterval a wait is counted in these, so that a pause of this process is not attributed
+ * @param pollInterval a wait is counted in intervals of at least this length, so that a pause of this process is not attributed
  *     to the peer
  */
 record PieceCalls(RpcClient client, Duration pollInterval) {
-  static final Duration DEFAULT_POLL_INTERVAL = Duration.ofMillis(50);
+  static final Duration DEFAULT_POLL_INTERVAL = Duration.ofMillis(150);
+
+  /** Hundreds of pieces may wait in a sender's queue, and each poll wakes a thread. */
+  private static final long MAX_GROWN_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Lets the handler of a bulk call serve an ordinary one. */
   static BulkExchange<PieceHeader> adaptExchange(RpcExchange<PieceHeader> exchange) {
@@ -57,9 +60,12 @@ record PieceCalls(RpcClient client, Duration pollInterval) {
       }
     }
     try (BulkCall<PieceHeader> call = client.startBulkCall(address, method, request)) {
-      for (long count = 1; count <= timeout.dividedBy(pollInterval); count++) {
-        Optional<BulkResponse<PieceHeader>> response = call.pollResponse(pollInterval);
-        if (response.isPresent() || isLate.test(count * pollInterval.toNanos())) {
+      for (long waitedNanos = 0; waitedNanos < timeout.toNanos(); ) {
+        long intervalNanos =
+            Math.max(pollInterval.toNanos(), Math.min(waitedNanos / 2, MAX_GROWN_INTERVAL_NANOS));
+        Optional<BulkResponse<PieceHeader>> response = call.pollResponse(Duration.ofNanos(intervalNanos));
+        waitedNanos += intervalNanos;
+        if (response.isPresent() || isLate.test(waitedNanos)) {
           return response;
         }
       }

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.IntToLongFunction;
 
@@ -43,6 +44,12 @@ public final class SparseFile implements Closeable {
     Mode(int flags) {
       this.flags = flags;
     }
+  }
+
+  @FunctionalInterface
+  public interface PartConsumer {
+    /** {@code part} has the bytes from {@code index} on, and is valid only during the call. */
+    void acceptPart(int index, ByteBuffer part);
   }
 
   @FunctionalInterface
@@ -87,6 +94,12 @@ public final class SparseFile implements Closeable {
   /** Reads exactly {@code length} bytes, or throws {@link EOFException}. */
   public byte[] read(long offset, int length) throws IOException {
     byte[] bytes = new byte[length];
+    readParts(offset, length, (index, part) -> part.get(bytes, index, part.limit()));
+    return bytes;
+  }
+
+  /** Like {@link #read}, without a copy on the heap. {@code consumer} must not block. */
+  public void readParts(long offset, int length, PartConsumer consumer) throws IOException {
     BufferPool pool = selectPool(length);
     MemorySegment buffer = pool.acquireBuffer();
     try {
@@ -103,10 +116,9 @@ public final class SparseFile implements Closeable {
         if (count == 0) {
           throw new EOFException("%s ends before offset %d".formatted(path, offset + length));
         }
-        slice.asByteBuffer().get(bytes, index, count);
+        consumer.acceptPart(index, slice.asByteBuffer().limit(count));
         index += count;
       }
-      return bytes;
     } finally {
       pool.releaseBuffer(buffer);
     }
@@ -122,6 +134,21 @@ public final class SparseFile implements Closeable {
   /** Writes {@code bytes} from index 0 to their limit. */
   public void write(long offset, ByteBuffer bytes) throws IOException {
     write(offset, bytes.limit(), (index, target) -> target.put(0, bytes, index, target.limit()));
+  }
+
+  /** Writes the concatenation of {@code parts}, each from index 0 to its limit. */
+  public void write(long offset, List<ByteBuffer> parts) throws IOException {
+    write(
+        offset,
+        parts.stream().mapToInt(ByteBuffer::limit).sum(),
+        (index, target) -> {
+          int skippedBytes = index;
+          for (ByteBuffer part : parts) {
+            int start = Math.min(skippedBytes, part.limit());
+            skippedBytes -= start;
+            target.put(part.slice(start, Math.min(part.limit() - start, target.remaining())));
+          }
+        });
   }
 
   private void write(long offset, int sizeBytes, PartCopier copier) throws IOException {

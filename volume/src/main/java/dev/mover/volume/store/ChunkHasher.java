@@ -50,10 +50,10 @@ final class ChunkHasher {
     return sink.hashes;
   }
 
-  /** Hashes {@code data} from index 0 to its limit. */
+  /** Hashes the whole chunks of {@code data} from index 0 to its limit. */
   byte[] computeHashes(long startChunk, ByteBuffer data) {
     ChunkSink sink = new ChunkSink(startChunk, data.limit() / CHUNK_BYTES);
-    for (int offset = 0; offset < data.limit(); offset += CHUNK_BYTES) {
+    for (int offset = 0; offset + CHUNK_BYTES <= data.limit(); offset += CHUNK_BYTES) {
       data.get(offset, sink.input, DATA_OFFSET, CHUNK_BYTES);
       sink.finishChunk();
     }

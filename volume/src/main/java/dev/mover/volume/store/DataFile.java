@@ -1,11 +1,14 @@
 package dev.mover.volume.store;
 
+import static dev.mover.volume.VolumeGeometry.CHUNK_BYTES;
+
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.volume.file.SparseFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -30,6 +33,21 @@ record DataFile(SparseFile buffered, SparseFile direct) {
             : read.runOperation());
   }
 
+  /** Hashes a range that is read from the device, without a copy on the heap. */
+  byte[] computeHashes(ChunkRange range, ChunkHasher hasher) throws IOException {
+    ByteBuffer hashes = ByteBuffer.allocate((int) range.getCount() * ChunkHashes.HASH_BYTES);
+    return BackgroundScheduler.PROCESS.runDiskRead(
+        range.getLengthBytes(),
+        () -> {
+          direct.readParts(
+              range.getOffsetBytes(),
+              (int) range.getLengthBytes(),
+              (index, part) ->
+                  hashes.put(hasher.computeHashes(range.start() + index / CHUNK_BYTES, part)));
+          return hashes.array();
+        });
+  }
+
   void writeRun(ChunkRun run, Caching caching) throws IOException {
     ChunkRange range = ChunkRange.ofRun(run);
     if (run.getData().isEmpty()) {
@@ -42,17 +60,34 @@ record DataFile(SparseFile buffered, SparseFile direct) {
   /** The scheduler costs more than a short buffered write, so those pass it in batches. */
   void writeReceivedRuns(List<ReceivedRun> runs) throws IOException {
     List<ReceivedRun> shortRuns = new ArrayList<>();
-    for (ReceivedRun run : runs) {
-      ChunkRange range = run.range();
+    for (List<ReceivedRun> adjacent : groupAdjacentRuns(runs)) {
+      ChunkRange range =
+          new ChunkRange(adjacent.getFirst().range().start(), adjacent.getLast().range().end());
       if (Caching.forBulkTransfer(range).isDirect()) {
-        runWrite(range, Caching.BULK, file -> file.write(range.getOffsetBytes(), run.data()));
+        List<ByteBuffer> parts = Lists.transform(adjacent, ReceivedRun::data);
+        runWrite(range, Caching.BULK, file -> file.write(range.getOffsetBytes(), parts));
       } else {
-        shortRuns.add(run);
+        shortRuns.addAll(adjacent);
       }
     }
     for (List<ReceivedRun> batch : Lists.partition(shortRuns, MAX_BATCH_RUN_COUNT)) {
       writeBatch(batch);
     }
+  }
+
+  /** A run ends with its group, which is half of the scheduler's largest operation. */
+  private static List<List<ReceivedRun>> groupAdjacentRuns(List<ReceivedRun> runs) {
+    List<List<ReceivedRun>> lists = new ArrayList<>();
+    for (ReceivedRun run : runs) {
+      if (lists.isEmpty()
+          || lists.getLast().getLast().range().end() != run.range().start()
+          || (run.range().end() - lists.getLast().getFirst().range().start()) * CHUNK_BYTES
+              > BackgroundScheduler.MAX_OPERATION_BYTES) {
+        lists.add(new ArrayList<>());
+      }
+      lists.getLast().add(run);
+    }
+    return lists;
   }
 
   private void writeBatch(List<ReceivedRun> batch) throws IOException {

@@ -129,6 +129,9 @@ final class ReplicaVerifier {
     if (reloadsHashes) {
       files.reloadHashPage(group);
     }
+    if (files.isFullAndIntact(group)) {
+      return;
+    }
     ChunkRange range = ChunkRange.ofGroup(group, files.getGeometry());
     ChunkContent content =
         tornChunks.intersects(range.toRange())

@@ -201,6 +201,23 @@ final class VolumeFiles implements Closeable {
     }
   }
 
+  /**
+   * Returns whether a group has no hole and no pending change, and the device holds data with its
+   * verified hashes. It takes no lock, so a concurrent change may also make it return false.
+   */
+  boolean isFullAndIntact(int group) throws IOException {
+    if (pending.copyGroup(group) != null) {
+      return false;
+    }
+    try {
+      byte[] page = readHashPage(group);
+      return ChunkHashes.countAllocated(page) == GROUP_CHUNKS
+          && Arrays.equals(page, dataFile.computeHashes(ChunkRange.ofGroup(group, geometry), hasher));
+    } catch (CorruptCopyException | EOFException _) {
+      return false;
+    }
+  }
+
   /** Reads a range within one group. The hashes are verified, and the data is not. */
   ChunkContent readContent(ChunkRange range, Caching caching) throws IOException {
     return new ChunkContent(range, readHashes(range), readData(range, caching));

@@ -5,6 +5,7 @@ import dev.mover.runtime.tls.TlsContexts;
 import java.io.IOException;
 import java.net.Socket;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,10 @@ public final class MutualTls {
   private static SSLSocket restrictProtocol(SSLSocket socket) {
     socket.setEnabledProtocols(new String[] {"TLSv1.3"});
     socket.setEnabledCipherSuites(new String[] {"TLS_AES_128_GCM_SHA256"});
+    // By default, a client also generates a P-256 key that the server does not use.
+    SSLParameters parameters = socket.getSSLParameters();
+    parameters.setNamedGroups(new String[] {"x25519"});
+    socket.setSSLParameters(parameters);
     return socket;
   }
 }

@@ -170,7 +170,10 @@ public final class ReportCollector {
           .getClient()
           .call(
               member.getAddress(),
-              PeerMethods.INSPECT_REPLICAS,
+              // Hundreds of checks run at once, and a connection for each would cost a handshake.
+              group.getStatus().featureLevel() >= FeatureLevel.RELEASE_0_4
+                  ? PeerMethods.INSPECT_REPLICAS.toMultiplexed()
+                  : PeerMethods.INSPECT_REPLICAS,
               request,
               NamespaceGroup.BULK_CALL_TIMEOUT)
           .getReportsList();

@@ -3,6 +3,9 @@ package dev.mover.storage.reclaim;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.ReplicaReport;
+import dev.mover.rpc.server.HandlerPool;
+import dev.mover.rpc.server.RpcServer;
+import dev.mover.storage.peer.PeerMethods;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.storage.peer.InspectReplicaRequest;
 import dev.mover.storage.peer.InspectReplicaRequest.Walk;
@@ -16,6 +19,10 @@ import java.util.Optional;
 
 /** Answers a leader's requests for this member's reports. */
 public final class ReportService {
+  /** A call holds its thread for a whole check, so a queue would let large copies delay others. */
+  private static final HandlerPool.Limits HANDLER_LIMITS =
+      new HandlerPool.Limits(4_096, 64, 32_768);
+
   private final NamespaceGroup group;
   private final InspectionService inspector;
   private final ReplicaReclaimer reclaimer;
@@ -30,6 +37,15 @@ public final class ReportService {
     this.group = group;
     this.inspector = inspector;
     this.reclaimer = reclaimer;
+  }
+
+  public void registerMethods(RpcServer server) {
+    HandlerPool pool = new HandlerPool(HANDLER_LIMITS);
+    server.registerPooled(
+        PeerMethods.INSPECT_REPLICAS,
+        _ -> pool,
+        batch -> batch.getRequestsCount() == 0 ? "" : batch.getRequests(0).getRequest().getCopy().getResourceId(),
+        this::inspectReplicas);
   }
 
   /**

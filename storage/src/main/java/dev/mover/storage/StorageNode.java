@@ -288,7 +288,7 @@ public final class StorageNode implements Closeable {
     payloadReplicator.registerMethods(server);
     new ChangeFeed(group, state, replicas, throttle).registerMethods(server);
     new RestoreService(group, replicas, relays, diskSpace).registerMethods(server);
-    server.register(PeerMethods.INSPECT_REPLICAS, inspections::inspectReplicas);
+    inspections.registerMethods(server);
     server.register(PeerMethods.RECONCILE_MEMBER, reconciliation::reconcileMember);
 
     server.registerStreaming(StorageMethods.WRITE, writes::handleWrite);
@@ -405,6 +405,7 @@ public final class StorageNode implements Closeable {
               scrubber.scrubReplicas();
             }));
     startTask("volume-check", HOUSEKEEPING_INTERVAL.multipliedBy(2), scrubber::checkFilledVolumes);
+    startTask("first-volume-check", HOUSEKEEPING_INTERVAL, scrubber::checkVolumesAfterStart);
     startTask(
         "retention",
         RetentionTimers.UPDATE_INTERVAL,

@@ -3,6 +3,7 @@ package dev.mover.faults.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
 import dev.mover.storage.replica.VolumeStamp;
@@ -125,6 +126,21 @@ final class IdleVolumeTest extends RecoveryTestBase {
   }
 
   @Test
+  void restartedMemberChecksAnIdleVolumeBeforeItMoves() throws IOException {
+    String failpoint = fillAndAwaitChecks();
+    String nodeId = source.awaitFollower();
+    source.awaitTruncation();
+    cluster.killNode(nodeId);
+    cluster.getFailpoints(nodeId).setAction(failpoint, Action.PASS);
+    source.startMembers();
+    awaitFailpoint(nodeId, failpoint);
+
+    sweepOldCopy(moveResource(volume), "COMPLETED");
+
+    assertThat(listRereadingMembers(source)).isEmpty();
+  }
+
+  @Test
   void editThatKeepsTheModificationTimeDiverges() throws IOException {
     String nodeId = source.awaitFollower();
     Path replica = locateReplica(volume, nodeId);
@@ -209,13 +225,16 @@ final class IdleVolumeTest extends RecoveryTestBase {
     }
   }
 
-  private void fillAndAwaitChecks() throws IOException {
+  /** Returns the failpoint that follows a check of the volume. */
+  @CanIgnoreReturnValue
+  private String fillAndAwaitChecks() throws IOException {
     String resourceId =
         gateway.getJson("/volumes/show?name=" + volume.getName()).get("id").asText();
     String failpoint = CHECK_FAILPOINT + "@" + resourceId;
     source.setFailpoint(failpoint, Action.PASS);
     volume.writeData(4 * MEBIBYTE);
     source.forEachMember(nodeId -> awaitFailpoint(nodeId, failpoint));
+    return failpoint;
   }
 
   private List<String> listRereadingMembers(TestGroup group) {

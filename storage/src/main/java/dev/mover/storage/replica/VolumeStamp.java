@@ -65,8 +65,21 @@ public final class VolumeStamp {
   public boolean isEarlyCheckDue() {
     long writtenBytes = uncheckedBytes.get();
     return writtenBytes >= MIN_EARLY_CHECK_BYTES
-        && isIdleVolume(EARLY_CHECK_DELAY)
+        && isIdle()
         && 2 * writtenBytes >= replica.getSizeBytes();
+  }
+
+  /** Returns whether a check could leave a stamp that is worth its reads. Opens no replica. */
+  public boolean isWorthChecking() {
+    return replica.getRecord().getSpec().getKind() == ResourceKind.VOLUME
+        && replica.findKnownSizeBytes().orElse(0) >= MIN_EARLY_CHECK_BYTES
+        && lastCheck == null
+        && supportsStamps(replica.getPath());
+  }
+
+  /** Returns whether no change was applied for long enough to expect none during a check. */
+  public boolean isIdle() {
+    return isIdleVolume(EARLY_CHECK_DELAY);
   }
 
   /**

@@ -16,6 +16,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import dev.mover.protocol.CopyId;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +32,12 @@ public final class Scrubber {
 
   private final NamespaceGroup group;
   private final ReplicaSet replicas;
+
+  /** The volumes that {@link #checkVolumesAfterStart} has verified, which the first scrub skips. */
+  private final Set<CopyId> checkedIds = ConcurrentHashMap.newKeySet();
+
+  /** Those that it has yet to verify, from its first run on. Runs do not overlap. */
+  private @Nullable List<Replica> uncheckedVolumes;
 
   public Scrubber(NamespaceGroup group, ReplicaSet replicas) {
     this.group = group;
@@ -42,7 +52,9 @@ public final class Scrubber {
       CopyRecord record = replica.getRecord();
       if (group.getStatus().ready() && Copies.isCurrent(record) && record.getVersion() > 0) {
         BackgroundScheduler.PROCESS.awaitMetadataRead();
-        verifyReplica(replica);
+        if (!checkedIds.remove(replica.getId())) {
+          verifyReplica(replica);
+        }
         discardOverwrittenData(replica);
       }
     }
@@ -58,6 +70,33 @@ public final class Scrubber {
         verifyReplica(replica);
       }
     }
+  }
+
+  /**
+   * Advances the first scrub of each volume to when it is idle, because a restart loses the stamps
+   * that spare a move three of its four reads.
+   */
+  public void checkVolumesAfterStart() {
+    if (uncheckedVolumes == null) {
+      uncheckedVolumes = new ArrayList<>(replicas.getReplicas());
+    }
+    List<Replica> busyVolumes = new ArrayList<>();
+    for (Replica replica : uncheckedVolumes) {
+      CopyRecord record = replica.getRecord();
+      if (!Copies.isCurrent(record) || !replica.getVolumeStamp().isWorthChecking()) {
+        continue;
+      }
+      if (record.getPinEpoch() == 0 && replica.getVolumeStamp().isIdle()) {
+        BackgroundScheduler.PROCESS.awaitMetadataRead();
+        verifyReplica(replica);
+        if (!replica.getVolumeStamp().isWorthChecking()) {
+          checkedIds.add(replica.getId());
+        }
+      } else {
+        busyVolumes.add(replica);
+      }
+    }
+    uncheckedVolumes = busyVolumes;
   }
 
   /**

@@ -128,6 +128,21 @@ final class BulkTransferTest extends RecoveryTestBase {
     sweepOldCopy(movePath, "COMPLETED");
   }
 
+  @Test
+  void leaderWhoseRestoreHangsLetsAnotherMemberFinishTheMove() throws IOException {
+    TestResource volume = createResource(Kind.VOLUME, source, 2 * MEBIBYTE);
+    String stalledId = destination.awaitLeader();
+    cluster.getFailpoints(stalledId).setAction("storage.beforeRestore", Action.BLOCK);
+
+    String movePath = startMove(volume, destination);
+    awaitMove(movePath, "SWITCHED");
+
+    volume.assertContent();
+    cluster.getFailpoints(stalledId).clearAction("storage.beforeRestore");
+    awaitCompleteReplicas(volume, destination);
+    sweepOldCopy(movePath, "COMPLETED");
+  }
+
   /** The leader stops sending restores to a member with 64 unfinished ones. */
   @Test
   void stalledFollowerCompletesEveryReplicaWithoutASweepOrARequest() throws IOException {

@@ -1,9 +1,13 @@
 package dev.mover.protocol.plan;
 
+import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.plan.DrainScheduler.Candidate;
 import java.time.Duration;
 
-/** An unfinished move of a drain, and the rate of its transfer. Not thread-safe. */
+/**
+ * An unfinished move of a drain, and the rate of its transfer to the slowest member. Not
+ * thread-safe.
+ */
 final class DrainMove {
   /** A move of this size spends its time on bytes, and adds few commands to any log. */
   private static final long MIN_BULK_BYTES = 16 << 20;
@@ -15,6 +19,7 @@ final class DrainMove {
   private final String destination;
   private int runLength = 1;
   private long transferredBytes;
+  private long laggingBytes;
 
   // Both decay with the rate's period.
   private double recentBytes;
@@ -59,7 +64,7 @@ final class DrainMove {
   }
 
   long getRemainingBytes() {
-    return isVerified ? 0 : Math.max(0, candidate.sizeBytes() - transferredBytes);
+    return isVerified ? 0 : Math.max(0, candidate.sizeBytes() - transferredBytes + laggingBytes);
   }
 
   Duration getTransferTime() {
@@ -67,7 +72,8 @@ final class DrainMove {
   }
 
   double getBytesPerSecond() {
-    return recentSeconds == 0 ? 0 : recentBytes / recentSeconds;
+    double slowestShare = 1 - (double) laggingBytes / (double) Math.max(1, transferredBytes);
+    return recentSeconds == 0 ? 0 : slowestShare * recentBytes / recentSeconds;
   }
 
   boolean isVerified() {
@@ -75,10 +81,11 @@ final class DrainMove {
   }
 
   /** Takes the reply to a transfer round that took {@code latency}, and returns the added bytes. */
-  long recordRound(long totalTransferredBytes, boolean isCopyVerified, Duration latency) {
+  long recordRound(TransferRoundResponse response, boolean isCopyVerified, Duration latency) {
     // A new leader of the destination counts from 0.
-    long addedBytes = Math.max(0, totalTransferredBytes - transferredBytes);
-    transferredBytes = totalTransferredBytes;
+    long addedBytes = Math.max(0, response.getTransferredBytes() - transferredBytes);
+    transferredBytes = response.getTransferredBytes();
+    laggingBytes = response.getLaggingBytes();
     isVerified = isCopyVerified;
     double seconds = (double) latency.toNanos() / 1e9;
     double decay = Math.exp(-seconds / RATE_PERIOD_SECONDS);

@@ -67,7 +67,7 @@ final class DrainRelocations {
       double repetitionSeconds =
           RESTART_SECONDS
               + (double) move.getCandidate().sizeBytes()
-                  / findBestOtherRate(move, name -> hasSpace.test(move, name));
+                  / findMedianOtherRate(move, name -> hasSpace.test(move, name));
       // The other slow moves may be relocated too, so they count at the rate of the whole drain.
       double otherSeconds =
           (double) (remainingBytes - move.getRemainingBytes()) / drainBytesPerSecond;
@@ -102,13 +102,18 @@ final class DrainRelocations {
             <= MAX_REPEATED_FRACTION * (double) drainBytes;
   }
 
-  /** Returns 0 if no other destination has a known rate. */
-  private double findBestOtherRate(DrainMove move, Predicate<String> hasSpace) {
-    return bytesPerSecondByDestination.entrySet().stream()
-        .filter(entry -> !entry.getKey().equals(move.getDestination()))
-        .filter(entry -> hasSpace.test(entry.getKey()))
-        .mapToDouble(Map.Entry::getValue)
-        .max()
-        .orElse(0);
+  /**
+   * Returns 0 if no other destination has a known rate. The best of many noisy rates would promise
+   * a gain that the repetition does not get.
+   */
+  private double findMedianOtherRate(DrainMove move, Predicate<String> hasSpace) {
+    double[] rates =
+        bytesPerSecondByDestination.entrySet().stream()
+            .filter(entry -> !entry.getKey().equals(move.getDestination()))
+            .filter(entry -> hasSpace.test(entry.getKey()))
+            .mapToDouble(Map.Entry::getValue)
+            .sorted()
+            .toArray();
+    return rates.length == 0 ? 0 : rates[rates.length / 2];
   }
 }

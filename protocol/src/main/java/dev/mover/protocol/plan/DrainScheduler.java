@@ -566,7 +566,7 @@ public final class DrainScheduler {
           move.getDestination(), response.getRecord().getVerifiedMembersCount());
     }
     removeMove(move);
-    long addedBytes = move.recordRound(response.getTransferredBytes(), isVerified, latency);
+    long addedBytes = move.recordRound(response, isVerified, latency);
     addMove(move);
     if (DrainQueue.isSmall(move.getCandidate().sizeBytes())) {
       return;

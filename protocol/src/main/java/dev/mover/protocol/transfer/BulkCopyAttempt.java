@@ -28,6 +28,9 @@ public final class BulkCopyAttempt {
   /** The members of a slow transfer differ by the pieces in flight. */
   private static final long MIN_LEAD_BYTES = 16 << 20;
 
+  /** A handover interrupts all moves of the leader, so it must not follow a short stall. */
+  private static final long MIN_LEADER_GRACE_NANOS = Duration.ofSeconds(10).toNanos();
+
   private static final long MIN_GRACE_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long MAX_GRACE_NANOS = Duration.ofMinutes(5).toNanos();
   private static final long SLOW_MEMBER_GRACE_NANOS = Duration.ofMillis(50).toNanos();
@@ -45,6 +48,9 @@ public final class BulkCopyAttempt {
 
   /** When the leader and a majority had finished. */
   private OptionalLong majorityNanos = OptionalLong.empty();
+
+  /** When a majority, with or without the leader, had finished. */
+  private OptionalLong firstMajorityNanos = OptionalLong.empty();
 
   private long graceNanos;
   private boolean hasOutcome;
@@ -79,14 +85,23 @@ public final class BulkCopyAttempt {
         progress.getFailure().isEmpty() || !progress.getFinished()
             ? progress.getTransferredBytes()
             : 0);
-    if (!progress.getFinished()) {
-      return;
+    if (progress.getFinished()) {
+      acceptResult(nodeId, progress, nowNanos);
     }
+    if (!hasOutcome) {
+      convergence.setLaggingBytes(computeLaggingBytes(nowNanos));
+    }
+  }
+
+  private void acceptResult(String nodeId, RestoreProgress progress, long nowNanos) {
     unfinishedVoters.remove(nodeId);
     if (progress.getFailure().isEmpty()) {
       successes.put(nodeId, progress);
     } else {
       failures.add(progress);
+    }
+    if (hasMajority() && firstMajorityNanos.isEmpty()) {
+      firstMajorityNanos = OptionalLong.of(nowNanos);
     }
     if (majorityNanos.isPresent()) {
       lags.endLag(nodeId, majorityNanos.getAsLong(), nowNanos);
@@ -102,9 +117,23 @@ public final class BulkCopyAttempt {
         : Long.MAX_VALUE;
   }
 
-  /** Returns the member that should lead, if a majority is far ahead of the unfinished leader. */
+  /**
+   * Returns the member that should lead, if a majority is far ahead of the unfinished leader, or
+   * has long finished.
+   */
   public synchronized Optional<String> findSuccessor(long nowNanos) {
-    if (!unfinishedVoters.containsKey(leaderId) || !isFarBehind(leaderId, nowNanos)) {
+    if (!unfinishedVoters.containsKey(leaderId)) {
+      return Optional.empty();
+    }
+    if (firstMajorityNanos.isPresent()
+        && nowNanos - firstMajorityNanos.getAsLong()
+            >= Math.clamp(
+                firstMajorityNanos.getAsLong() - startNanos,
+                MIN_LEADER_GRACE_NANOS,
+                MAX_GRACE_NANOS)) {
+      return Optional.of(successes.firstKey());
+    }
+    if (!isFarBehind(leaderId, nowNanos)) {
       return Optional.empty();
     }
     return receivedBytesByNodeId.entrySet().stream()
@@ -118,6 +147,7 @@ public final class BulkCopyAttempt {
       return Optional.empty();
     }
     hasOutcome = true;
+    convergence.setLaggingBytes(0);
     for (RestoreProgress failure : failures) {
       if (failure.getFailureIsPermanent()) {
         return createFailure(TransferFailure.Kind.PERMANENT, failure.getFailure());
@@ -162,6 +192,15 @@ public final class BulkCopyAttempt {
             : Math.clamp(nowNanos - startNanos, MIN_GRACE_NANOS, MAX_GRACE_NANOS);
     successes.keySet().forEach(lags::recordNoLag);
     unfinishedVoters.keySet().forEach(nodeId -> lags.beginLag(nodeId, nowNanos));
+  }
+
+  /** Returns 0 unless a member that is still restoring is far behind. */
+  private long computeLaggingBytes(long nowNanos) {
+    return unfinishedVoters.keySet().stream()
+        .filter(nodeId -> isFarBehind(nodeId, nowNanos))
+        .mapToLong(nodeId -> transferredBytes - receivedBytesByNodeId.getOrDefault(nodeId, 0L))
+        .max()
+        .orElse(0);
   }
 
   /** Returns whether a majority has received over twice as much as the member. */

@@ -30,6 +30,7 @@ public final class Convergence {
   private int reductionCount;
   private long laggingNanos;
   private long transferredBytes;
+  private long laggingBytes;
   private boolean isFallingBehind;
   private boolean grewDespiteLimit;
 
@@ -44,6 +45,15 @@ public final class Convergence {
   /** Returns the bytes that one replica has received. */
   public synchronized long getTransferredBytes() {
     return transferredBytes;
+  }
+
+  /** Returns how many of the transferred bytes a slow member still lacks. */
+  public synchronized long getLaggingBytes() {
+    return laggingBytes;
+  }
+
+  synchronized void setLaggingBytes(long byteCount) {
+    laggingBytes = byteCount;
   }
 
   public synchronized void addTransferredBytes(long byteCount) {

@@ -11,7 +11,13 @@ import java.util.Comparator;
  * between them carries the sender's verdict, and the verdict with the highest sequence number wins.
  */
 public final class LateRelay {
-  private static final long EXPIRY_NANOS = Duration.ofSeconds(30).toNanos();
+  /** One late answer may come from a pause or a handshake, so a first verdict is short. */
+  private static final long MIN_EXPIRY_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final long MAX_EXPIRY_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /** Applies if the previous verdict named the same member, and has just expired. */
+  private static final int EXPIRY_FACTOR = 4;
 
   /** Each new verdict repeats some pieces, so this bounds the cost of two slow members. */
   private static final long MIN_AGE_NANOS = Duration.ofSeconds(1).toNanos();
@@ -22,8 +28,17 @@ public final class LateRelay {
   private RelayVerdict verdict = RelayVerdict.getDefaultInstance();
   private long adoptionNanos;
 
+  /** The member that gave a verdict ends it. The others do so only if that one has failed. */
+  private boolean isOwnVerdict;
+
+  // Of the latest verdict that named a member.
+  private String lastLateRelay = "";
+  private long lastLatenessNanos;
+  private long expiryNanos;
+
   public synchronized RelayVerdict getVerdict(long nowNanos) {
-    if (!verdict.getLateRelay().isEmpty() && nowNanos - adoptionNanos > EXPIRY_NANOS) {
+    if (!verdict.getLateRelay().isEmpty()
+        && nowNanos - adoptionNanos > (isOwnVerdict ? expiryNanos : MAX_EXPIRY_NANOS)) {
       replaceVerdict("", nowNanos);
     }
     return verdict;
@@ -40,8 +55,8 @@ public final class LateRelay {
   /** Takes the verdict of another member. */
   public synchronized void mergeVerdict(RelayVerdict other, long nowNanos) {
     if (ORDER.compare(other, verdict) > 0) {
-      verdict = other;
-      adoptionNanos = nowNanos;
+      adoptVerdict(other, nowNanos);
+      isOwnVerdict = false;
     }
   }
 
@@ -55,11 +70,26 @@ public final class LateRelay {
   }
 
   private void replaceVerdict(String receiver, long nowNanos) {
-    verdict =
+    adoptVerdict(
         RelayVerdict.newBuilder()
             .setSequence(verdict.getSequence() + 1)
             .setLateRelay(receiver)
-            .build();
+            .build(),
+        nowNanos);
+    isOwnVerdict = true;
+  }
+
+  private void adoptVerdict(RelayVerdict next, long nowNanos) {
+    verdict = next;
     adoptionNanos = nowNanos;
+    if (!next.getLateRelay().isEmpty()) {
+      boolean isRepeated =
+          next.getLateRelay().equals(lastLateRelay)
+              && nowNanos - lastLatenessNanos < 2 * expiryNanos + MIN_EXPIRY_NANOS;
+      expiryNanos =
+          isRepeated ? Math.min(EXPIRY_FACTOR * expiryNanos, MAX_EXPIRY_NANOS) : MIN_EXPIRY_NANOS;
+      lastLateRelay = next.getLateRelay();
+      lastLatenessNanos = nowNanos;
+    }
   }
 }

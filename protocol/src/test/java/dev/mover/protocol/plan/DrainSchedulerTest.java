@@ -336,6 +336,38 @@ final class DrainSchedulerTest {
   }
 
   @Test
+  void moveWhoseThirdMemberWouldDelayTheDeletionIsRelocated() {
+    NamespaceStatus[] namespaces = createDestinations(2);
+    BeginMove slow = transferAtUnequalRates(namespaces, /* slowBytesPerSecond= */ 19 * MIB);
+    scheduler.addCandidates(List.of(new Candidate("queued", 1, 10 * GIB, "acme/web")));
+
+    recordRound(
+        slow,
+        TransferRoundResponse.newBuilder()
+            .setTransferredBytes(209 * MIB)
+            .setLaggingBytes(190 * MIB)
+            .build(),
+        Duration.ofSeconds(10));
+
+    assertThat(planRelocation(namespaces)).contains(slow.getMoveId());
+  }
+
+  @Test
+  void oneFastTransferAmongManySlowOnesCausesNoRelocation() {
+    NamespaceStatus[] namespaces = createDestinations(4);
+    setCandidates(GIB, GIB + 1, GIB + 2, GIB + 3);
+    List<BeginMove> moves = beginMoves(namespaces);
+    for (int second = 1; second <= 10; second++) {
+      for (BeginMove move : moves) {
+        long bytesPerSecond = move.equals(moves.getLast()) ? 100 * MIB : 5 * MIB;
+        recordTransfer(move, second * bytesPerSecond, Duration.ofSeconds(second));
+      }
+    }
+
+    assertThat(planRelocation(namespaces)).isEmpty();
+  }
+
+  @Test
   void slowMoveStaysIfItsRepetitionWouldGainLittle() {
     NamespaceStatus[] namespaces = createDestinations(2);
     transferAtUnequalRates(namespaces, /* slowBytesPerSecond= */ 19 * MIB);

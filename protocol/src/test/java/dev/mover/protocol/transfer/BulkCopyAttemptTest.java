@@ -24,6 +24,7 @@ class BulkCopyAttemptTest {
 
   private final MemberLags lags = new MemberLags();
   private final LateRelay lateRelay = new LateRelay();
+  private final Convergence convergence = new Convergence();
   private long nowNanos;
 
   @Test
@@ -87,6 +88,30 @@ class BulkCopyAttemptTest {
   }
 
   @Test
+  void leaderHasASuccessorLongAfterTheOthersFinishedASmallCopy() {
+    BulkCopyAttempt attempt = createAttempt();
+    attempt.acceptProgress("b", SUCCESS, nowNanos);
+    attempt.acceptProgress("c", SUCCESS, nowNanos);
+    advanceTime(Duration.ofSeconds(9));
+    assertThat(attempt.findSuccessor(nowNanos)).isEmpty();
+
+    advanceTime(Duration.ofSeconds(1));
+    assertThat(attempt.findSuccessor(nowNanos)).contains("b");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 900", "600, 0"})
+  void onlyAMemberThatIsFarBehindCountsAsLagging(long mebibytes, long expectedMebibytes) {
+    BulkCopyAttempt attempt = createAttempt();
+    advanceTime(Duration.ofSeconds(5));
+    attempt.acceptProgress("a", createProgress(1_000).build(), nowNanos);
+    attempt.acceptProgress("b", createProgress(1_000).build(), nowNanos);
+    attempt.acceptProgress("c", createProgress(mebibytes).build(), nowNanos);
+
+    assertThat(convergence.getLaggingBytes()).isEqualTo(expectedMebibytes << 20);
+  }
+
+  @Test
   void lateRelayGetsAShortGrace() {
     lateRelay.recordLateness("c:1", nowNanos);
     assertThat(runAttempt(Duration.ZERO)).isEqualTo(SHORT_GRACE);
@@ -126,7 +151,7 @@ class BulkCopyAttemptTest {
   }
 
   private BulkCopyAttempt createAttempt() {
-    return new BulkCopyAttempt(VOTERS, "a", new Convergence(), lags, lateRelay, nowNanos);
+    return new BulkCopyAttempt(VOTERS, "a", convergence, lags, lateRelay, nowNanos);
   }
 
   private void advanceTime(Duration duration) {

@@ -35,6 +35,19 @@ class RelayRouterTest {
   }
 
   @Test
+  void verdictLastsLongerEachTimeThatItIsRepeated() {
+    long nowNanos = 0;
+    for (long expectedSeconds : new long[] {2, 8, 30, 30}) {
+      assertThat(routerOfA.abandonIfLate("c", SECOND, 0, nowNanos)).isTrue();
+      nowNanos += expectedSeconds * SECOND;
+      assertThat(verdictOfA.isLate("c", nowNanos)).isTrue();
+      assertThat(verdictOfA.isLate("c", ++nowNanos)).isFalse();
+    }
+    assertThat(routerOfA.abandonIfLate("c", SECOND, 0, nowNanos + 100 * SECOND)).isTrue();
+    assertThat(verdictOfA.isLate("c", nowNanos + 103 * SECOND)).isFalse();
+  }
+
+  @Test
   void concurrentVerdictsConverge() {
     assertThat(routerOfA.abandonIfLate("c", SECOND, 0, 0)).isTrue();
     assertThat(routerOfC.abandonIfLate("a", SECOND, 0, 0)).isTrue();

@@ -15,9 +15,9 @@ import javax.net.ssl.SSLException;
  * Pipelines calls with large responses on persistent streams. Thread-safe.
  *
  * <p>Linux's default buffers limit a TCP connection to about 3 MiB per round trip, and one thread
- * decrypts it, so a peer gets a further stream while its newest one is near either limit. Calls that only
- * wait for the server get none, since a stream costs two TLS handshakes. The first streams are filled first, which keeps their
- * congestion windows open.
+ * decrypts it, so a peer gets a further stream while its newest one is near either limit. Calls
+ * that only wait for the server get none, since a stream costs two TLS handshakes. The first
+ * streams are filled first, which keeps their congestion windows open.
  */
 public final class BulkClient {
   private static final int CALLS_PER_STREAM = 4;

@@ -23,7 +23,8 @@ import java.util.zip.CRC32C;
  * server:  ERROR | RESPONSE (body length, message) DATA*
  * </pre>
  *
- * The checksum is 0 under TLS. Calls are answered in any order. The server sends KEEPALIVE while it has any.
+ * The checksum is 0 under TLS. Calls are answered in any order. The server sends KEEPALIVE while it
+ * has any.
  */
 final class BulkConnection implements AutoCloseable {
   private static final int HEADER_BYTES = 13;
@@ -52,7 +53,8 @@ final class BulkConnection implements AutoCloseable {
     if (type != FrameType.UPGRADE) {
       throw new ProtocolException("expected an UPGRADE frame, received " + type);
     }
-    return new BulkConnection(switchTransport(connection, /* isClient= */ true, listener), roundTripNanos);
+    return new BulkConnection(
+        switchTransport(connection, /* isClient= */ true, listener), roundTripNanos);
   }
 
   /** The current frame of {@code connection} is the client's UPGRADE. */
@@ -166,8 +168,8 @@ final class BulkConnection implements AutoCloseable {
     String peerFingerprint = connection.reader.decodePayload().readString();
     SocketBuffers socket = new SocketBuffers(connection.getTcpSocket(), isClient, listener);
     return connection.isEncrypted()
-            ? TlsRecords.runHandshake(socket, isClient, peerFingerprint)
-            : socket;
+        ? TlsRecords.runHandshake(socket, isClient, peerFingerprint)
+        : socket;
   }
 
   private int computeChecksum(ByteBuffer header, ByteBuffer payload) {

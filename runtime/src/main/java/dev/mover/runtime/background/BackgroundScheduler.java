@@ -249,7 +249,9 @@ public final class BackgroundScheduler {
   /** Returns how many bytes to send for each {@link #awaitUplink}. */
   public int getUplinkQuantumBytes() {
     return Math.clamp(
-        (long) (uplink.getLimit() * QUANTUM_SECONDS), uplink.isCapacityKnown() ? MIN_QUANTUM_BYTES : UNMEASURED_QUANTUM_BYTES, MAX_QUANTUM_BYTES);
+        (long) (uplink.getLimit() * QUANTUM_SECONDS),
+        uplink.isCapacityKnown() ? MIN_QUANTUM_BYTES : UNMEASURED_QUANTUM_BYTES,
+        MAX_QUANTUM_BYTES);
   }
 
   /** Waits before {@code byteCount} bytes are sent at once. */

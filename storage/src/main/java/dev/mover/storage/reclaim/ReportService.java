@@ -5,12 +5,12 @@ import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.ReplicaReport;
 import dev.mover.rpc.server.HandlerPool;
 import dev.mover.rpc.server.RpcServer;
-import dev.mover.storage.peer.PeerMethods;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.storage.peer.InspectReplicaRequest;
 import dev.mover.storage.peer.InspectReplicaRequest.Walk;
 import dev.mover.storage.peer.InspectReplicasRequest;
 import dev.mover.storage.peer.NamespaceGroup;
+import dev.mover.storage.peer.PeerMethods;
 import dev.mover.storage.peer.ReplicaReports;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -44,7 +44,10 @@ public final class ReportService {
     server.registerPooled(
         PeerMethods.INSPECT_REPLICAS,
         _ -> pool,
-        batch -> batch.getRequestsCount() == 0 ? "" : batch.getRequests(0).getRequest().getCopy().getResourceId(),
+        batch ->
+            batch.getRequestsCount() == 0
+                ? ""
+                : batch.getRequests(0).getRequest().getCopy().getResourceId(),
         this::inspectReplicas);
   }
 

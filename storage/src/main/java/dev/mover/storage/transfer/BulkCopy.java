@@ -122,7 +122,7 @@ final class BulkCopy {
     }
     try {
       group.getLog().transferLeadership(nodeId);
-      LOG.info("Node {} leads, because it receives copies over twice as fast", nodeId);
+      LOG.info("Node {} leads, because it restores copies over twice as fast", nodeId);
     } catch (IOException e) {
       LOG.info("Cannot let node {} lead: {}", nodeId, e.getMessage());
     }

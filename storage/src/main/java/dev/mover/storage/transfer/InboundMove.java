@@ -146,6 +146,7 @@ final class InboundMove {
   TransferRoundResponse.Builder createResponse() {
     return TransferRoundResponse.newBuilder()
         .setTransferredBytes(convergence.getTransferredBytes())
+        .setLaggingBytes(convergence.getLaggingBytes())
         .setCannotConverge(convergence.cannotConverge(System.nanoTime()))
         .setTotalBytes(totalBytes)
         .setWriterLimitBytesPerSecond(convergence.getWriterLimitBytesPerSecond());

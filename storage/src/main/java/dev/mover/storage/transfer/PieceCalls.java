@@ -25,8 +25,8 @@ import java.util.function.LongPredicate;
  * Requests pieces on bulk streams. Below feature level 4, each request is an ordinary call, which
  * is never abandoned.
  *
- * @param pollInterval a wait is counted in intervals of at least this length, so that a pause of this process is not attributed
- *     to the peer
+ * @param pollInterval a wait is counted in intervals of at least this length, so that a pause of
+ *     this process is not attributed to the peer
  */
 record PieceCalls(RpcClient client, Duration pollInterval) {
   static final Duration DEFAULT_POLL_INTERVAL = Duration.ofMillis(150);
@@ -63,7 +63,8 @@ record PieceCalls(RpcClient client, Duration pollInterval) {
       for (long waitedNanos = 0; waitedNanos < timeout.toNanos(); ) {
         long intervalNanos =
             Math.max(pollInterval.toNanos(), Math.min(waitedNanos / 2, MAX_GROWN_INTERVAL_NANOS));
-        Optional<BulkResponse<PieceHeader>> response = call.pollResponse(Duration.ofNanos(intervalNanos));
+        Optional<BulkResponse<PieceHeader>> response =
+            call.pollResponse(Duration.ofNanos(intervalNanos));
         waitedNanos += intervalNanos;
         if (response.isPresent() || isLate.test(waitedNanos)) {
           return response;

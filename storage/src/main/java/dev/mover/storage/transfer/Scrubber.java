@@ -1,5 +1,6 @@
 package dev.mover.storage.transfer;
 
+import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.runtime.background.BackgroundScheduler;
@@ -18,9 +19,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
-import dev.mover.protocol.CopyId;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -212,7 +212,8 @@ final class VolumeFiles implements Closeable {
     try {
       byte[] page = readHashPage(group);
       return ChunkHashes.countAllocated(page) == GROUP_CHUNKS
-          && Arrays.equals(page, dataFile.computeHashes(ChunkRange.ofGroup(group, geometry), hasher));
+          && Arrays.equals(
+              page, dataFile.computeHashes(ChunkRange.ofGroup(group, geometry), hasher));
     } catch (CorruptCopyException | EOFException _) {
       return false;
     }

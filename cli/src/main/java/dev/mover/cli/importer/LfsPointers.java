@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -38,7 +39,8 @@ final class LfsPointers {
 
   /**
    * Returns the oid of each pointer that {@code roots} reach and {@code knownRoots} do not, with
-   * one of its paths, or else its blob's id. A known root may be absent.
+   * one of its paths, or else its blob's id. A known root may be absent. If its history is
+   * incomplete, the result has all pointers that {@code roots} reach.
    */
   static Map<ByteString, String> findPointers(
       Repository repository, Collection<ObjectId> roots, Collection<ObjectId> knownRoots)
@@ -66,6 +68,12 @@ final class LfsPointers {
               oid, Objects.requireNonNullElse(walk.getPathString(), object.name()));
         }
       }
+    } catch (MissingObjectException e) {
+      if (knownRoots.isEmpty()) {
+        throw e;
+      }
+      // After a force push, git can prune the ancestors or trees of the former tip.
+      return findPointers(repository, roots, List.of());
     }
     return pathsByOid;
   }

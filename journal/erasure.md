@@ -26,7 +26,7 @@ but repeated purges could then make it start over for ever.
 | The deletion of an old copy | 3 minutes, and 9 while a drain deletes copies. A later purge in another namespace could not reach this log |
 | A start or a state transfer | The same. It replaces a stored request, at the price of one more checkpoint for each start. Requesting it only with a loaded checkpoint missed a member that had none, whose tombstones rejected the replayed purge |
 
-An erasure costs one checkpoint and one preallocated segment of 16 MiB.
+An erasure costs one checkpoint and one preallocated segment of 16 MiB. In one measured run of an idle cluster, a pruned secret had left every file of its namespace after 34 s, and those of the namespace that it had moved from after 166 s.
 
 ## The purge command
 

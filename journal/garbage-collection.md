@@ -51,3 +51,27 @@ so the runs of commits in a merged pack mark its pushes. LFS objects are copied,
 
 ## Measurements
 
+All measured, **one run each**, on a shared host with 32 cores and a load average of 40 to 90, with heaps of 3 GiB. Sizes include the indexes and repeat; times do not. Git is 2.39.5.
+
+| History | Before | `repo gc` | Then `--prune 0s` | `git repack -adf` |
+|---|---|---|---|---|
+| git/git in 24,652 thin pushes, the store alone | 211 MB | 142 MB; 86 s, 222 s of CPU | 125 MB; 36 s | 142 MB; 61 s, 149 s of CPU |
+| `bench/repack.py`, 50,000 pushes, three members, with `--wait` | 116 MB | 93 MB; 23 s, 79 s of CPU on the leader and 3 to 4 s on each follower | 82 MB; 10 s | 213 MB; 13 s, 34 s of CPU |
+
+The second row flatters mover: git's search does badly on thousands of similar versions of one file, and its result is larger than the replica was before. The first row has no garbage, so its prune shows
+what a second pass gains: it searches the objects that the first left whole. That can lengthen a chain to 100, which the next repack cuts to 50.
+
+Of the first row's 86 s, the selection took 15, the search on six threads 42, and the writing 15. JGit's delta encoder had 65% of the samples. The delta cache has since been made four times as large, which was not timed.
+
+Under pushes to the same repository from 8 clients, with heaps of 1 GiB, no push failed:
+
+| Pushes a second meanwhile | Duration | p99 of a push | Slowest push |
+|---|---|---|---|
+| 384, repack | 38 s | 199 ms (43 before) | 1.9 s |
+| 656, prune | 38 s | 39 ms | 0.8 s |
+| 703, prune across a cutover | 58 s | 37 ms | 1.5 s |
+| 1,394, repack | 45 s | 16 ms (23 before) | 1.5 s |
+
+- **Wrong guess: the remainders would shrink at once.** Each must store a whole base for every file that it touches. At 1,394 pushes a second the seven remainders had 117,871 down to 7,446 objects,
+  and the result was 6% larger than the packs that it replaced. The rounds now continue while they shrink and compress faster, and a repack that pushes outrun is refused. Neither change was timed.
+- **Not done.** A repack rewrites and sends everything, LFS objects too, because members share no pack that an entry could name as kept. Nothing starts one automatically.

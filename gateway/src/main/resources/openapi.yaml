@@ -246,6 +246,73 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/Resource'}}}
         default: {$ref: '#/components/responses/Error'}
+  /repositories/gc:
+    post:
+      operationId: repackRepository
+      summary: Repack or prune a repository, and return once the result is committed
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              properties:
+                name: {type: string}
+                pruneMillis: {type: integer, format: int64, description: Also erases the objects that neither a ref nor a younger reflog entry reaches}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Repack'}}}
+        default: {$ref: '#/components/responses/Error'}
+    get:
+      operationId: showRepack
+      summary: Show which replicas have yet to delete the packs that a repack replaced
+      parameters:
+      - {name: id, in: query, required: true, schema: {type: string}}
+      - {name: version, in: query, required: true, schema: {type: integer, format: int64}}
+      - {name: remainingCopies, in: query, schema: {type: boolean}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/RepackStatus'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /repositories/purge:
+    post:
+      operationId: purgeRepository
+      summary: End the retention of a deleted repository and its old copies
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              properties:
+                name: {type: string}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Purge'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /volumes/purge:
+    post:
+      operationId: purgeVolume
+      summary: End the retention of a closed volume and its old copies
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              properties:
+                name: {type: string}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Purge'}}}
+        default: {$ref: '#/components/responses/Error'}
   /repositories/restore:
     post:
       operationId: restoreRepository
@@ -1587,6 +1654,39 @@ components:
         epoch: {type: integer, format: int64}
         state: {type: string}
         reason: {type: string}
+    Purge:
+      type: object
+      required: [id, name, nameReleased, remainingCopies]
+      properties:
+        id: {type: string}
+        name: {type: string}
+        nameReleased: {type: boolean}
+        remainingCopies: {type: array, items: {$ref: '#/components/schemas/RemainingCopy'}}
+    Repack:
+      type: object
+      required: [id, name, version, oldSizeBytes, newSizeBytes, keptLfsObjects]
+      properties:
+        id: {type: string}
+        name: {type: string}
+        version: {type: integer, format: int64}
+        oldSizeBytes: {type: integer, format: int64}
+        newSizeBytes: {type: integer, format: int64}
+        keptLfsObjects: {type: boolean}
+    RepackStatus:
+      type: object
+      required: [complete, pendingReplicas, remainingCopies]
+      properties:
+        complete: {type: boolean}
+        pendingReplicas: {type: array, items: {type: string}}
+        remainingCopies: {type: array, items: {$ref: '#/components/schemas/RemainingCopy'}}
+    RemainingCopy:
+      type: object
+      required: [namespace, epoch, state, detail]
+      properties:
+        namespace: {type: string}
+        epoch: {type: integer, format: int64}
+        state: {type: string, description: 'That of a copy, SAVED for files that a repair set aside, or UNKNOWN'}
+        detail: {type: string}
     UnexplainedPath:
       type: object
       required: [node, path, detail]

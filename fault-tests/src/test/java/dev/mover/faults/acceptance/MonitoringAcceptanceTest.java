@@ -181,8 +181,14 @@ class MonitoringAcceptanceTest extends ClusterTestBase {
     checkPost("/volumes/rename", Map.of("name", "acme/volume", "newName", "acme/volume"));
     checkPost("/volumes/copy", Map.of("name", "acme/volume", "newName", "acme/copy"));
     String copyId = gateway.getJson("/volumes/show?name=acme/copy").get("id").asText();
+    checkPost("/repositories/gc", Map.of("name", "acme/new", "pruneMillis", 0));
+    gateway.postJson("/repositories/delete", Map.of("name", "acme/new"));
+    checkPost("/repositories/purge", Map.of("name", "acme/new"));
+    String repositoryId = gateway.getJson("/repositories/show?name=acme/web").get("id").asText();
     Map<String, String> queries =
         Map.of(
+            "/repositories/gc",
+            "?version=1&remainingCopies=true&id=" + repositoryId,
             "/repositories/show",
             "?name=acme/web",
             "/repositories/policy",

@@ -7,7 +7,6 @@ import dev.mover.gateway.api.client.UpgradeCheck;
 import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.api.request.ApiRoute;
 import dev.mover.gateway.auth.Authorizer;
-import dev.mover.gateway.auth.Scope;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.gateway.routing.Router;
 import dev.mover.git.proto.RepackOutcome;
@@ -62,8 +61,7 @@ public record RepackRoutes(
 
   public List<ApiRoute> getRoutes() {
     return List.of(
-        ApiRoute.forPost("/repositories/gc", this::repackRepository, "name", "pruneMillis")
-            .withResourceScope(Scope.ADMIN),
+        ApiRoute.forPost("/repositories/gc", this::repackRepository, "name", "pruneMillis"),
         ApiRoute.forGet("/repositories/gc", this::getStatus, "id", "version", "remainingCopies"));
   }
 

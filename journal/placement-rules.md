@@ -21,4 +21,7 @@ A lost create returns as `recovered/NAME`, so that prefix is matched too. A reso
 A change of a rule or label is accepted although existing copies break it: an operator who has mislabelled a namespace must be able to correct that before draining it. The response and `audit` list the copies.
 
 A run of small moves has one destination, and would end at each resource of another tenant. The driver therefore groups each page of candidates by the rules that match. The effect was not measured.
-The dry run places the most restricted resources first; the running drain does not, so unrestricted ones can fill the only permitted destination. The drain then fails those resources and names the cause.
+
+The dry run places the most restricted resources first. The first running drains did not, so unrestricted resources could fill the only destination of a later source's restricted ones.
+Always preferring the least labelled destination would send everything to one unlabelled namespace among ten labelled ones. Each drain therefore records its restricted bytes at its start,
+and a destination becomes the last resort for other names once those bytes exceed half of the space that their rule permits.

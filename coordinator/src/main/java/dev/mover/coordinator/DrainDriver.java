@@ -26,6 +26,7 @@ import dev.mover.protocol.plan.DrainScheduler;
 import dev.mover.protocol.plan.DrainScheduler.Candidate;
 import dev.mover.protocol.plan.NamespaceContents;
 import dev.mover.protocol.plan.Reply;
+import dev.mover.protocol.plan.ScarceDestinations;
 import dev.mover.protocol.plan.SpaceClaims;
 import dev.mover.protocol.plan.Step;
 import dev.mover.rpc.service.StorageMethods;
@@ -110,6 +111,7 @@ final class DrainDriver implements MoveObserver {
     if (drain.getState() == DrainRecord.State.RUNNING) {
       scheduler.refreshClusterMoves(drain, work.unfinishedMoves());
       scheduler.setClaims(SpaceClaims.computePriorClaims(work, drain));
+      scheduler.setScarceDestinations(ScarceDestinations.from(work, drain));
       beginMoves();
     }
   }

@@ -105,6 +105,7 @@ final class DrainTransitions {
             .setConcurrency(getConcurrency(command, start))
             .setMaxBytesPerSecond(start.getMaxBytesPerSecond())
             .setPlannedBytes(start.getPlannedBytes())
+            .addAllRestricted(start.getRestrictedList())
             .setNeedsConfirmation(
                 (start.getNeedsConfirmation() || command.hasStartPlan())
                     && start.getResourceIdsCount() == 0)

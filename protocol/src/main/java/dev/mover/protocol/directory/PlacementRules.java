@@ -42,7 +42,7 @@ public final class PlacementRules {
     return Optional.empty();
   }
 
-  static boolean matchesRule(String name, String prefix) {
+  public static boolean matchesRule(String name, String prefix) {
     return hasPrefix(name, 0, prefix)
         || (hasPrefix(name, 0, RECOVERED_PREFIX)
             && hasPrefix(name, RECOVERED_PREFIX.length(), prefix));

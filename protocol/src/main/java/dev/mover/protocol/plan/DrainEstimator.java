@@ -86,10 +86,11 @@ public final class DrainEstimator {
    * Takes the resources that leave {@code namespace}, or a sample if {@code isComplete} is false.
    */
   public void addSource(String namespace, Collection<Candidate> resources, boolean isComplete) {
-    resources.stream()
-        .sorted(Comparator.comparingLong(Candidate::sizeBytes).reversed())
-        .collect(Collectors.groupingBy(resource -> rules.classifyName(resource.name())))
-        .forEach(this::addGroups);
+    Map<String, List<Candidate>> resourcesByPrefix =
+        resources.stream()
+            .sorted(Comparator.comparingLong(Candidate::sizeBytes).reversed())
+            .collect(Collectors.groupingBy(resource -> rules.classifyName(resource.name())));
+    resourcesByPrefix.forEach(this::addGroups);
     long resourceCount =
         isComplete
             ? resources.size()
@@ -98,13 +99,21 @@ public final class DrainEstimator {
                 .orElse(0L);
     double factor = Math.max(1, (double) resourceCount / Math.max(1, resources.size()));
     isExtrapolated |= !isComplete;
-    sourcesByName.put(
-        namespace,
+    PlanDrainResponse.Source.Builder source =
         PlanDrainResponse.Source.newBuilder()
             .setNamespace(namespace)
             .setResourceCount(resourceCount)
-            .setBytes(Math.round(factor * sumSizes(resources)))
-            .build());
+            .setBytes(Math.round(factor * sumSizes(resources)));
+    resourcesByPrefix.forEach(
+        (prefix, group) -> {
+          if (!prefix.isEmpty()) {
+            source
+                .addRestrictedBuilder()
+                .setPrefix(prefix)
+                .setBytes(Math.round(factor * sumSizes(group)));
+          }
+        });
+    sourcesByName.put(namespace, source.build());
   }
 
   private void addGroups(String prefix, List<Candidate> sorted) {

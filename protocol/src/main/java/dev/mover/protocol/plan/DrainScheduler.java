@@ -122,6 +122,7 @@ public final class DrainScheduler {
   private boolean isFillingWindow;
 
   private Set<String> otherDrainsDestinations = Set.of();
+  private ScarceDestinations scarceDestinations = ScarceDestinations.NONE;
   private @Nullable Targets targets;
 
   /** Replaces the queue. Resources with an assigned move are left out. */
@@ -162,6 +163,10 @@ public final class DrainScheduler {
   public void setClaims(Map<String, Long> claimedBytesByName) {
     destinations.setClaims(claimedBytesByName);
     targets = null;
+  }
+
+  public void setScarceDestinations(ScarceDestinations scarce) {
+    scarceDestinations = scarce;
   }
 
   /** Returns the bytes that the unfinished moves have transferred. */
@@ -422,20 +427,25 @@ public final class DrainScheduler {
 
   private Optional<String> chooseDestination(Targets current, Candidate candidate) {
     String slowName = relocations.getSlowDestination(candidate.resourceId());
-    Predicate<String> isCurrent = name -> !current.olderNames().contains(name);
+    Predicate<String> isPreferred = name -> isPreferred(current, candidate, name);
     Optional<String> destination =
-        chooseAmong(current, candidate, isCurrent.and(name -> !name.equals(slowName)));
+        chooseAmong(current, candidate, isPreferred.and(name -> !name.equals(slowName)));
     if (destination.isEmpty() && !slowName.isEmpty()) {
-      destination = chooseAmong(current, candidate, isCurrent);
+      destination = chooseAmong(current, candidate, isPreferred);
     }
-    // An older namespace is the last resort: the others lack space, and not only time.
+    // Any other is the last resort: the preferred ones lack space, and not only time.
     return destination.isEmpty()
-            && !current.olderNames().isEmpty()
+            && !(current.olderNames().isEmpty() && scarceDestinations.isEmpty())
             && listCompliant(current.permitted(), candidate.name()).stream()
-                .filter(status -> isCurrent.test(status.getRecord().getName()))
+                .filter(status -> isPreferred.test(status.getRecord().getName()))
                 .allMatch(status -> status.getAvailable() && hasCapacity(status))
         ? chooseAmong(current, candidate, _ -> true)
         : destination;
+  }
+
+  private boolean isPreferred(Targets current, Candidate candidate, String destination) {
+    return !current.olderNames().contains(destination)
+        && !scarceDestinations.isKeptFrom(destination, candidate.name());
   }
 
   private Optional<String> chooseAmong(
@@ -468,6 +478,8 @@ public final class DrainScheduler {
       if (!run.isEmpty()
           && (run.size() == runLength
               || runBytes > MAX_RUN_BYTES
+              || (isPreferred(current, first, destination)
+                  && !isPreferred(current, next, destination))
               || chooseAmong(current, next, destination::equals).isEmpty())) {
         break;
       }

@@ -20,6 +20,7 @@ import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryCommand.UpdateDrain;
 import dev.mover.protocol.DirectoryCommand.UpdateDrain.Action;
 import dev.mover.protocol.DirectoryConfiguration;
+import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DrainFailure;
 import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.DrainRecord.State;
@@ -50,6 +51,27 @@ class DrainTransitionsTest {
     assertThat(backup.getPlanId()).isEqualTo("drain-ns-2");
     assertThat(backup.getPlanIndex()).isEqualTo(1);
     assertThat(backup.getWindow().getEndMinute()).isEqualTo(60);
+  }
+
+  @Test
+  void endOfAStallMovesOnlyTheRateBaseline() {
+    directory.createResource(FIRST, "first", "ns-1");
+    directory.assertAccepted(startDrain("drain", "ns-1", 1));
+    DrainRecord.Builder expected = directory.getDrain("ns-1").toBuilder();
+    expected.getRateBaselineBuilder().setTimeMillis(150_000).setCopiedBytes(7);
+    DirectoryCommand.Builder reset = DirectoryCommand.newBuilder().setTimeMillis(150_000);
+    reset
+        .getUpdateDrainBuilder()
+        .setNamespace("ns-1")
+        .setActiveBytes(7)
+        .setResetsRateBaseline(true);
+
+    assertThat(directory.assertAccepted(reset).getDrain()).isEqualTo(expected.build());
+    assertThat(
+            directory
+                .runQuery(query -> query.setTable(DirectoryQuery.Table.EVENTS))
+                .getEventsList())
+        .hasSize(1);
   }
 
   @Test

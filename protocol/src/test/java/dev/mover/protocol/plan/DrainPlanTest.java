@@ -13,10 +13,12 @@ import dev.mover.protocol.PlanDrainResponse;
 import dev.mover.protocol.Route;
 import dev.mover.protocol.StorageReport;
 import dev.mover.protocol.directory.DailyWindows;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The admission, the claims and the dry run of drains that share destinations. */
@@ -131,6 +133,36 @@ final class DrainPlanTest {
 
     other.setState(DrainRecord.State.CANCELLED);
     assertThat(createPlan(request, 450).getFits()).isTrue();
+  }
+
+  @Test
+  void unrestrictedResourcesLeaveTheSpaceThatALaterDrainNeedsForRestrictedOnes() {
+    addDestination("labelled", 1000);
+    addDestination("other", 1000);
+    NamespaceStatus.Builder other = namespaces.getLast().toBuilder();
+    other.getRecordBuilder().addExcludedPrefixes("acme/");
+    namespaces.set(1, other.build());
+    DrainRecord first = addDrain("a", 0).setConcurrency(8).build();
+    PlanDrainResponse plan = createPlan(PlanDrainRequest.newBuilder().setNamespace("b"), 800);
+    addDrain("b", 800).addAllRestricted(plan.getSources(0).getRestrictedList());
+    DrainScheduler scheduler = new DrainScheduler();
+    scheduler.advanceTime(Duration.ofMinutes(1));
+    scheduler.setScarceDestinations(ScarceDestinations.from(createWork(), first));
+    scheduler.addCandidates(
+        Stream.of(400, 401, 199)
+            .map(size -> new DrainScheduler.Candidate("id-" + size, 1, size, "web"))
+            .toList());
+
+    List<String> destinations =
+        Stream.generate(
+                () ->
+                    scheduler.planRun(first, namespaces, () -> "move-" + scheduler.getMoveCount()))
+            .takeWhile(run -> !run.isEmpty())
+            .flatMap(List::stream)
+            .map(command -> command.getBeginMove().getDestination())
+            .toList();
+
+    assertThat(destinations).containsExactly("other", "other", "labelled");
   }
 
   @Test

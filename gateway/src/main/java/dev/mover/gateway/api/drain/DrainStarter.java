@@ -98,7 +98,11 @@ public record DrainStarter(
     DirectoryCommand.StartPlan.Builder start =
         DirectoryCommand.StartPlan.newBuilder().setWindow(options.getWindow());
     for (String source : sources) {
-      int index = start.getDrainsCount();
+      // A coordinator of version 0.3.0 plans one source, and reports only the total.
+      PlanDrainResponse.Source planned =
+          plan.getSourcesCount() > 0
+              ? plan.getSources(start.getDrainsCount())
+              : PlanDrainResponse.Source.newBuilder().setBytes(plan.getTotalBytes()).build();
       start
           .addDrainsBuilder()
           .setDrainId(RandomIds.generateId())
@@ -107,11 +111,8 @@ public record DrainStarter(
           .setConcurrency(options.getConcurrency())
           .setMaxBytesPerSecond(options.getMaxBytesPerSecond())
           .addAllResourceIds(selection.idsBySource().get(source))
-          // A coordinator of version 0.3.0 plans one source, and reports only the total.
-          .setPlannedBytes(
-              index < plan.getSourcesCount()
-                  ? plan.getSources(index).getBytes()
-                  : plan.getTotalBytes());
+          .addAllRestricted(planned.getRestrictedList())
+          .setPlannedBytes(planned.getBytes());
     }
     if (!needsPlan(options)) {
       return List.of(

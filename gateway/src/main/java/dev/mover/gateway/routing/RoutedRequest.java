@@ -181,6 +181,11 @@ final class RoutedRequest {
     return needsStream;
   }
 
+  /** See {@link ReplayProcedure#probesSpace}. */
+  boolean probesSpace() {
+    return procedure.probesSpace();
+  }
+
   boolean hasMetCutover() {
     return procedure.hasMetCutover();
   }

@@ -523,7 +523,8 @@ public final class Router implements ResourceAccess {
     WriteRequest.Builder updateRequest(Attempt attempt) {
       request
           .setCredential(credentials.issue(attempt.copy(), attempt.storageTimeMillis()))
-          .setKnownVersion(attempt.knownVersion());
+          .setKnownVersion(attempt.knownVersion())
+          .setProbesSpace(routed.probesSpace());
       return request;
     }
 

@@ -52,6 +52,7 @@ public final class ReplayProcedure {
   private boolean mayBeApplied;
   private boolean hasMetCutover;
   private boolean isOutOfSpace;
+  private boolean probesSpace;
   private String holdReason = "";
 
   /** The copy that forwarded this request to {@link #route}, if any. */
@@ -68,8 +69,14 @@ public final class ReplayProcedure {
     return route;
   }
 
+  /** Returns the version that the next attempt names. */
   public long getKnownVersion() {
-    return knownVersion;
+    return probesSpace ? NO_VERSION : knownVersion;
+  }
+
+  /** Returns whether the next attempt only asks if a full namespace would take the body again. */
+  public boolean probesSpace() {
+    return probesSpace;
   }
 
   public boolean hasMetCutover() {
@@ -93,6 +100,11 @@ public final class ReplayProcedure {
   public Action acceptRefusal(AccessResponse response) {
     CopyRecord record = response.getRecord();
     hasMetCutover |= record.hasSuccessor() || record.getState() == CopyState.PAUSED;
+    boolean wasProbe = probesSpace;
+    probesSpace = response.getInvitesProbe();
+    if (wasProbe && response.getStatus() == AccessResponse.Status.RECEIPT_EVICTED) {
+      return new Action.Replay();
+    }
     isOutOfSpace = response.getIsOutOfSpace();
     return switch (response.getStatus()) {
       case MOVED -> followSuccessor(record);
@@ -128,7 +140,7 @@ public final class ReplayProcedure {
 
   /** Records that a write's attempt has no answer. */
   public void recordUnknownOutcome() {
-    mayBeApplied |= knownVersion != NO_VERSION;
+    mayBeApplied |= getKnownVersion() != NO_VERSION;
   }
 
   /** Takes the failure of an attempt or of an activation to get an answer. */

@@ -98,6 +98,7 @@ public final class WriteService {
       WriteRequest request, RpcExchange<AccessResponse> exchange, long arrivalNanos)
       throws IOException, InterruptedException {
     WriteDeadline deadline = new WriteDeadline(request, exchange, arrivalNanos, System::nanoTime);
+    Failpoints.reach("storage.receiveWrite");
     if (request.getKnownVersion() != ReplayProcedure.NO_VERSION) {
       Failpoints.reach("storage.admitWrite", request.getCredential().getCopy().getResourceId());
     }
@@ -152,9 +153,13 @@ public final class WriteService {
     Admission.Verdict verdict =
         Admission.checkWrite(
             record, state.getRecords().getReceipts(record.getId()), request, nowMillis);
+    boolean isEvicted = verdict.equals(new Admission.Refused(AccessResponse.Status.RECEIPT_EVICTED));
+    if (isEvicted && request.getProbesSpace() && !diskSpace.getGroupSpace().acceptsContent()) {
+      return Optional.of(createSpaceRetry(record));
+    }
     if (ownership != AccessResponse.Status.OK
         || verdict instanceof Admission.Replayed
-        || verdict.equals(new Admission.Refused(AccessResponse.Status.RECEIPT_EVICTED))) {
+        || isEvicted) {
       return Optional.of(AccessResponses.fromVerdict(verdict, record));
     }
     if (verdict.equals(new Admission.Refused(AccessResponse.Status.INVALID))
@@ -253,7 +258,7 @@ public final class WriteService {
     if (content.needsSpace()
         ? !diskSpace.getGroupSpace().acceptsContent()
         : !diskSpace.hasSpace(SpacePriority.FLUSH)) {
-      return createSpaceRetry(replica.getRecord());
+      return createSpaceRetry(replica.getRecord()).toBuilder().setInvitesProbe(content.needsSpace()).build();
     }
     if (!files.isEmpty()
         && !payloadReplicator.replicatePayloads(files, write.getDeadline()::reportStreamProgress)) {
@@ -302,7 +307,7 @@ public final class WriteService {
   }
 
   private static AccessResponse createSpaceRetry(CopyRecord record) {
-    return createRetry(record, NO_SPACE_MESSAGE).toBuilder().setIsOutOfSpace(true).build();
+    return createRetry(record, NO_SPACE_MESSAGE).toBuilder().setIsOutOfSpace(true).setInvitesProbe(true).build();
   }
 
   private static AccessResponse createSpaceRefusal(CopyRecord record, long sizeBytes) {

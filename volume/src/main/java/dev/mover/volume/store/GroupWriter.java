@@ -50,11 +50,14 @@ final class GroupWriter {
     }
     VolumeFiles writableFiles = files.openForWriting();
     recordIntents();
+    boolean isDirect = runs.stream().allMatch(each -> selectCaching(each.run()).isDirect());
+    for (int index = 0; !isDirect && index < groups.size(); index++) {
+      files.prefetchHashes(ChunkRange.ofGroup(groups.get(index).getIndex(), files.getGeometry()));
+    }
     prefetchReplacedChunks(runs);
     for (OverwriteGuard.Expectation expectation : runs) {
       guard.checkRun(expectation, selectCaching(expectation.run()));
     }
-    boolean isDirect = runs.stream().allMatch(each -> selectCaching(each.run()).isDirect());
     Lock lock = isDirect ? pageCacheLock.readLock() : pageCacheLock.writeLock();
     lock.lock();
     try {

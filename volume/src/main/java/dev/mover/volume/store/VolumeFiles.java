@@ -356,6 +356,11 @@ final class VolumeFiles implements Closeable {
     }
   }
 
+  /** Starts reading the pages of hashes of {@code range}, which a write of part of one needs. */
+  void prefetchHashes(ChunkRange range) throws IOException {
+    hashes.prefetchRange(range.start() * HASH_BYTES, range.getCount() * HASH_BYTES);
+  }
+
   void prefetchStoredData(ChunkRange range) throws IOException {
     data.prefetchRange(range.getOffsetBytes(), range.getLengthBytes());
   }
@@ -492,6 +497,7 @@ final class VolumeFiles implements Closeable {
   /** See {@link SparseFile#startWriteback}. */
   void startWriteback() throws IOException {
     data.startWriteback();
+    hashes.startWriteback();
   }
 
   /** Like {@link #writeRun}, for non-zero chunks that are not on the heap. */

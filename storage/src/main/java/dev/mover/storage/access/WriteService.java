@@ -153,7 +153,8 @@ public final class WriteService {
     Admission.Verdict verdict =
         Admission.checkWrite(
             record, state.getRecords().getReceipts(record.getId()), request, nowMillis);
-    boolean isEvicted = verdict.equals(new Admission.Refused(AccessResponse.Status.RECEIPT_EVICTED));
+    boolean isEvicted =
+        verdict.equals(new Admission.Refused(AccessResponse.Status.RECEIPT_EVICTED));
     if (isEvicted && request.getProbesSpace() && !diskSpace.getGroupSpace().acceptsContent()) {
       return Optional.of(createSpaceRetry(record));
     }
@@ -258,7 +259,9 @@ public final class WriteService {
     if (content.needsSpace()
         ? !diskSpace.getGroupSpace().acceptsContent()
         : !diskSpace.hasSpace(SpacePriority.FLUSH)) {
-      return createSpaceRetry(replica.getRecord()).toBuilder().setInvitesProbe(content.needsSpace()).build();
+      return createSpaceRetry(replica.getRecord()).toBuilder()
+          .setInvitesProbe(content.needsSpace())
+          .build();
     }
     if (!files.isEmpty()
         && !payloadReplicator.replicatePayloads(files, write.getDeadline()::reportStreamProgress)) {
@@ -307,7 +310,10 @@ public final class WriteService {
   }
 
   private static AccessResponse createSpaceRetry(CopyRecord record) {
-    return createRetry(record, NO_SPACE_MESSAGE).toBuilder().setIsOutOfSpace(true).setInvitesProbe(true).build();
+    return createRetry(record, NO_SPACE_MESSAGE).toBuilder()
+        .setIsOutOfSpace(true)
+        .setInvitesProbe(true)
+        .build();
   }
 
   private static AccessResponse createSpaceRefusal(CopyRecord record, long sizeBytes) {

@@ -22,8 +22,8 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
  * after a failure at any step has the same result. Thread-safe for different groups.
  */
 final class GroupWriter {
-  /** Reading a shorter gap costs less than a second request to the device. */
-  private static final int MAX_READ_GAP_CHUNKS = 4;
+  /** On a disk of 3,000 operations and 125 MiB a second, this much costs less than a request. */
+  private static final int MAX_READ_GAP_CHUNKS = 8;
 
   private final VolumeFiles files;
   private final DirtyMarker dirtyMarker;

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentMap;
+import dev.mover.rpc.connection.Cancellation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,7 @@ final class RoutedRequest {
   private int attemptCount;
   private boolean hasIncompleteBody;
   private @Nullable GroupClient attemptGroup;
+  private Cancellation attemptCancellation = new Cancellation();
 
   /** The next attempt follows a failure or a redirect, so it does not queue a second time. */
   private boolean hasPriority;
@@ -225,13 +227,17 @@ final class RoutedRequest {
   }
 
   private CompletableFuture<Answer> startAttempt(AttemptSender sender, Permit permit) {
+    attemptCancellation = new Cancellation();
     CompletableFuture<Answer> answer;
     try {
       answer = sendToLeader(sender);
     } catch (RpcException | RuntimeException e) {
       answer = CompletableFuture.failedFuture(e);
     }
-    return answer.whenComplete((_, failure) -> permit.release(unwrapFailure(failure)));
+    return answer.whenComplete(
+        (_, failure) ->
+            // An attempt is cancelled only for another leader, which needs no probe.
+            permit.release(attemptCancellation.isCancelled() ? null : unwrapFailure(failure)));
   }
 
   /** Updates the presumed leader before the result completes, and so before the next attempt. */
@@ -251,6 +257,7 @@ final class RoutedRequest {
     hasIncompleteBody = false;
     long startNanos = System.nanoTime();
     LeaderWatch.Attempt watched = group.startAttempt(address);
+    attemptCancellation = watched.getCancellation();
     CompletableFuture<Answer> answer;
     try {
       answer =

@@ -162,7 +162,7 @@ public final class LeaderWatch {
       stalledMembers.forEach(this::startPoll);
       if (isFailingOver || overdue.stream().anyMatch(attempt -> !attempt.isLongCall)) {
         // The supplier may block on a lookup.
-        Thread.startVirtualThread(() -> pollOtherMembers(addresses.get(), stalledMembers));
+        Thread.startVirtualThread(() -> pollOtherMembers(addresses.get(), stalledMembers, isFailingOver));
       }
     }
     return true;
@@ -185,11 +185,15 @@ public final class LeaderWatch {
   }
 
   private synchronized void pollOtherMembers(
-      List<String> memberAddresses, Set<MemberState> stalledMembers) {
+      List<String> memberAddresses, Set<MemberState> stalledMembers, boolean isFailingOver) {
     for (String address : memberAddresses) {
       MemberState member = membersByAddress.computeIfAbsent(address, MemberState::new);
       if (!stalledMembers.contains(member)) {
         startPoll(member);
+        if (isFailingOver) {
+          // Opens the multiplexed connection during the election instead of after it.
+          Thread.startVirtualThread(() -> client.sendPing(address, STALL_TIME));
+        }
       }
     }
   }

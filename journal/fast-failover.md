@@ -83,6 +83,22 @@ Gateways also need new TLS connections to it. Validating a sample of committed p
 Without a drain, `bench/failover.py` at 400 pushes/s on a dedicated machine gave 351–501 ms in twelve failovers (median 390), and no election in nine disk stalls or three runs with a third of the processor time lost.
 The build before [the longer deferral](push-cost.md) gave 326–754 ms (median 397).
 
+## A warm successor
+
+In a local profile, a new leader used 1,050 ms of CPU time in its first 700 ms: half in the interpreter, a quarter in TLS handshakes and 14% in SHA-1 that had never been compiled. It also loaded 110 classes.
+Each gateway needed another 50–100 ms after it had learned of the election: it opened its multiplexed connection only then, and sent one probe before it released its other requests.
+
+| Change | Slowest push, ms | Longest stall of a probe, ms |
+|---|---|---|
+| None | 664, 627, 570 | 405, 458, 412 |
+| The start-up cache that is trained on a drain (`MOVER_STARTUP_CACHE=server`) | 673, 525, 498, 443 | 465, 390, 433, 378 |
+| Also: a client connects to the other members during the election, and a gateway sends no probe to an agreed leader | 526, 426, 472, 372 | 328, 356, 363, 339 |
+
+These are measured with `bench drain --tls --fault source-leader-stop` at 400 pushes/s for the source, whose members had three cores each of a dedicated machine. The last two rows alternated, and the host was contended in their first pair.
+The first row is from an earlier build. The two changes of the last row were not timed apart. **Three of four runs meet the target; separate machines were not measured.**
+
+A synthetic push on each follower was planned, and dropped because that cache compiles all roles' code. The first 210–270 ms are the detection and the election, of which up to 57 ms are the second follower's later tick.
+
 ## Needless elections
 
 In four drains on 16–17 machines, each had an election after a leader had paused for 0.3–0.6 s; three of them followed the drain. A full-size drain had two among 60 groups, after pauses of about 0.4 and 0.8 s.

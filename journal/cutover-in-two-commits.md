@@ -68,6 +68,8 @@ The delays to a namespace that the gateway had never used fell from 96, 145 and 
 
 ## What remains
 
+- On separate machines, `busy-volumes` at `8125d71e` had a median of 13 ms over 37 moves, and one of 855 ms that the logs do not explain. The source's leader now logs the phases of a cutover above 250 ms,
+  and each fallback to `Pause`. The remainder's limit was 1 MiB then, which 5,000 block writes a second fill in 50 ms; it is now 4 MiB, which was not timed.
 - The delay is a commit and a few hops, so it follows the load of both namespaces. No sequence helps a destination whose ordinary writes are late.
 - The failing seed had no remainder. The directory and the source lost entries, the source served without the directory, and the destination then lost its `Purge`. That is the gap which [reconciliation](reconciliation.md#what-remains) lists.
 - In the model, a group that has lost a copy's whole record is held like any recovered source. Without that, a stale `Stage`, bulk copy and `Activate` give two active copies; the model has no `Supersede` by the directory.

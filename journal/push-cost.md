@@ -79,6 +79,24 @@ Each byte is written to the log and to a pack on three members, so six bytes per
 
 Packs on disk are never thin, so both save disk writes only for a file that is edited several times between two flushes.
 
+### A second look
+
+A later profile at 100 pushes a second (one run on a shared host, in ms per push) again had no single cost to remove:
+
+| Threads | Gateway | Leader | Both followers |
+|---|---|---|---|
+| HTTP, RPC and validation | 1.11 | 0.96 | |
+| The advertisement and its term query | | 0.22 | 0.22 |
+| Raft and the log | | 0.46 | 0.56 |
+| Applying | | 0.24 | 0.20 |
+| Periodic tasks and other virtual threads | 0.12 | 0.21 | 0.42 |
+
+The periodic tasks are the only part that a push does not need. Their own code is half of their time, and [aligning them or giving them platform threads](idle-cost.md) had gained nothing. Without any of them a push would still cost over 4 ms on that host.
+The rest is two HTTP requests and four round trips between nodes, each on a sleeping thread.
+
+Thin packs were not built either. A completed pack above 1 MiB is a payload, which each member writes once and links. Completing it on each member would save its transfer,
+but write the same bytes, compress the base three times instead of once, and make the redo of an entry depend on that member's older packs.
+
 ## Large pushes
 
 Keepalives already reach git while a push waits. `ValidationQueue` now runs one validation per two cores in each size class. One queue for all sizes would hold a 5 MiB push behind one of 10 GiB,

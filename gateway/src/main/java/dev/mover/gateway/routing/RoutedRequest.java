@@ -16,6 +16,7 @@ import dev.mover.protocol.routing.ReplayProcedure.Action;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.client.GroupClient;
 import dev.mover.rpc.client.LeaderWatch;
+import dev.mover.rpc.connection.Cancellation;
 import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.failure.Failpoints;
@@ -25,7 +26,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentMap;
-import dev.mover.rpc.connection.Cancellation;
 import org.jspecify.annotations.Nullable;
 
 /**

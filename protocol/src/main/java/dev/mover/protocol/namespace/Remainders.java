@@ -13,7 +13,7 @@ import java.util.Optional;
  */
 public final class Remainders {
   /** A larger remainder is appended before Seal. */
-  public static final int MAX_BYTES = 1 << 20;
+  public static final int MAX_BYTES = 4 << 20;
 
   private Remainders() {}
 

@@ -162,7 +162,8 @@ public final class LeaderWatch {
       stalledMembers.forEach(this::startPoll);
       if (isFailingOver || overdue.stream().anyMatch(attempt -> !attempt.isLongCall)) {
         // The supplier may block on a lookup.
-        Thread.startVirtualThread(() -> pollOtherMembers(addresses.get(), stalledMembers, isFailingOver));
+        Thread.startVirtualThread(
+            () -> pollOtherMembers(addresses.get(), stalledMembers, isFailingOver));
       }
     }
     return true;
@@ -192,7 +193,10 @@ public final class LeaderWatch {
         startPoll(member);
         if (isFailingOver) {
           // Opens the multiplexed connection during the election instead of after it.
-          Thread.startVirtualThread(() -> client.sendPing(address, STALL_TIME));
+          Thread.startVirtualThread(
+              () -> {
+                var _ = client.sendPing(address, STALL_TIME);
+              });
         }
       }
     }

@@ -1,5 +1,6 @@
 package dev.mover.storage.transfer;
 
+import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.mover.protocol.ChangeRange;
@@ -51,6 +52,7 @@ import org.slf4j.LoggerFactory;
 public final class SealService {
   private static final Logger LOG = LoggerFactory.getLogger(SealService.class);
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration SLOW_CUTOVER_TIME = Duration.ofMillis(250);
   private static final Duration GATE_TIMEOUT = Duration.ofMillis(750);
 
   /** Below the coordinator's timeout for the Seal, even with that of the gate. */
@@ -115,7 +117,9 @@ public final class SealService {
     CopyRecord staged = prepared.get().getRecord();
     command.getSealBuilder().setVersion(staged.getVersion()).setDigest(staged.getDigest());
     Failpoints.reach("storage.closeGate", staged.getId().getResourceId());
+    Stopwatch sinceGateClosed = Stopwatch.createStarted();
     boolean isGateClosed = replica.getWriteGate().tryClose(route.getEpoch(), GATE_TIMEOUT);
+    Duration idleTime = sinceGateClosed.elapsed();
     try {
       completeSeal(command);
       Optional<Remainder> remainder = findRemainder(replica, command.getSeal());
@@ -127,18 +131,35 @@ public final class SealService {
       }
       CommandResult result = group.propose(command);
       if (result.getRejection().isEmpty()) {
+        Duration sealTime = sinceGateClosed.elapsed();
         NamespaceCommand activation = Copies.createActivation(result.getRecord());
         var _ =
             Failpoints.reachAsync(
-                "storage.activateSuccessor",
-                staged.getId().getResourceId(),
-                () -> sendAsync(destination, StorageMethods.EXECUTE, activation));
+                    "storage.activateSuccessor",
+                    staged.getId().getResourceId(),
+                    () -> sendAsync(destination, StorageMethods.EXECUTE, activation))
+                .whenComplete(
+                    (_, _) -> logIfSlow(command, idleTime, sealTime, sinceGateClosed.elapsed()));
       }
       return result;
     } finally {
       if (isGateClosed) {
         replica.getWriteGate().open();
       }
+    }
+  }
+
+  private static void logIfSlow(
+      NamespaceCommand.Builder command, Duration idleTime, Duration sealTime, Duration endTime) {
+    if (endTime.compareTo(SLOW_CUTOVER_TIME) > 0) {
+      LOG.info(
+          "Slow cutover: copy={} to={} remainder_bytes={} last_write_ms={} seal_ms={} activate_ms={}",
+          Copies.formatId(command.getCopy()),
+          command.getSeal().getDestination().getNamespace(),
+          command.getSeal().getRemainder().getSerializedSize(),
+          idleTime.toMillis(),
+          sealTime.minus(idleTime).toMillis(),
+          endTime.minus(sealTime).toMillis());
     }
   }
 
@@ -149,7 +170,7 @@ public final class SealService {
       Failpoints.reach("storage.prepareDestination", command.getCopy().getResourceId());
       Optional<Remainder> remainder = findRemainder(replica, command.getSeal());
       if (remainder.isEmpty()) {
-        return Optional.empty();
+        throw new IOException("its changes are too large, not in memory, or follow another digest");
       }
       AppendRemainderResponse response =
           destination.call(

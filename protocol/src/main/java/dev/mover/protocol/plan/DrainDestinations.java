@@ -71,6 +71,9 @@ final class DrainDestinations {
     /** The moving average of whether a member was left out of a move's verification. */
     double leftOutFraction;
 
+    /** Roughly what such members have yet to copy of large moves that have ended. */
+    double catchUpBytes;
+
     int memberCount;
     double latencyRatio = 1;
 
@@ -105,6 +108,12 @@ final class DrainDestinations {
 
   /** A class is a power of two of the size. */
   private final Map<Integer, Reference> referencesBySizeClass = new HashMap<>();
+
+  /**
+   * The median of the destinations' {@code largeLogRatio}, at most 0. Moves accumulate on a slow
+   * destination, which then supplies most samples and so seems as fast as the reference.
+   */
+  private double typicalLargeLogRatio;
 
   private double totalRequestsPerSecond;
   private int permittedCount = 1;
@@ -181,7 +190,12 @@ final class DrainDestinations {
       destination.smallLogRatio *= SLOWNESS_DECAY_PER_REFRESH;
       destination.largeLogRatio *= SLOWNESS_DECAY_PER_REFRESH;
       destination.leftOutFraction *= SLOWNESS_DECAY_PER_REFRESH;
+      destination.catchUpBytes *= SLOWNESS_DECAY_PER_REFRESH;
     }
+    double[] logRatios =
+        destinations.values().stream().mapToDouble(each -> each.largeLogRatio).sorted().toArray();
+    typicalLargeLogRatio =
+        logRatios.length == 0 ? 0 : Math.min(0, logRatios[(logRatios.length - 1) / 2]);
     for (MoveRecord move : moves) {
       long remainingBytes = SpaceClaims.getRemainingBytes(move);
       getDestination(move.getDestination().getNamespace())
@@ -205,11 +219,15 @@ final class DrainDestinations {
   }
 
   /** The old copy of a move waits for a member that is left out. */
-  void recordVerification(String namespace, int verifiedCount) {
+  void recordVerification(String namespace, int verifiedCount, long sizeBytes) {
     Destination destination = getDestination(namespace);
     boolean isMemberLeftOut = verifiedCount < destination.memberCount;
     destination.leftOutFraction +=
         SAMPLE_WEIGHT * ((isMemberLeftOut ? 1 : 0) - destination.leftOutFraction);
+    if (isMemberLeftOut && !DrainQueue.isSmall(sizeBytes)) {
+      // The member may lack only the last pieces of a very large copy.
+      destination.catchUpBytes += (double) Math.min(sizeBytes, DrainByteWindow.MAX_BYTES_PER_MOVE);
+    }
   }
 
   private void addSample(String namespace, int sizeClass, long costBytes, Duration duration) {
@@ -237,7 +255,7 @@ final class DrainDestinations {
     long backlog =
         DrainQueue.isSmall(sizeBytes)
             ? destination.own.moveCount + destination.other.moveCount + 1
-            : destination.own.remainingBytes + destination.other.remainingBytes + sizeBytes;
+            : destination.own.remainingBytes + destination.other.remainingBytes + (long) destination.catchUpBytes + sizeBytes;
     double requestLoad =
         destination.requestsPerSecond
             / (BASE_REQUESTS_PER_SECOND + totalRequestsPerSecond / permittedCount);
@@ -261,9 +279,9 @@ final class DrainDestinations {
   }
 
   /** Small moves also avoid a destination whose large ones lag, since those may be the tail. */
-  private static double computeSlowness(Destination destination) {
+  private double computeSlowness(Destination destination) {
     double durationRatio =
-        Math.exp(Math.max(destination.smallLogRatio, destination.largeLogRatio))
+        Math.exp(Math.max(destination.smallLogRatio, destination.largeLogRatio - typicalLargeLogRatio))
             / SLOWNESS_TOLERANCE;
     double leftOutRatio = Math.pow(MAX_RATIO, destination.leftOutFraction) / SLOWNESS_TOLERANCE;
     return Math.max(destination.latencyRatio, Math.max(durationRatio, leftOutRatio));

@@ -76,5 +76,16 @@ a read lease, also fails on this process's own descriptors. So the store of an i
 needs four times its size in reads. Tracking this process's own writes would not help, because another program's write in between leaves no trace. Two ways remain, both untried:
 to make the files unwritable for others while they are open, or to let each member's share of the move count as its check, which saves one read in four.
 
+### After a restart
+
+`slow-disk` read 1.61 bytes per byte because its nodes had just started, and the first scrub follows an hour later. A rolling upgrade before a drain has the same effect.
+
+| Option | Assessment |
+|---|---|
+| Store the stamps | They must not survive a power loss or a remount, so they need the boot's and the mount's identity, and a place outside the replica. The scrub rereads everything within the hour anyway |
+| The read that a member makes to send counts as its check | It saves one read of four, and the snapshot holds the files open for writing |
+| Check during the transfer | The disk is the limit, so the same reads take the same time |
+| Check each idle volume of at least 4 MiB after a start, and skip it in the first scrub (chosen) | No further reads and no new condition for the guard. The reads move ahead of the drain; one that begins at once still pays for them |
+
 Reviewing these conditions exposed an older gap. A process that had a volume mapped during the member's report could write to a dirty page, which sets no change time, and exit before the unlink.
 A report's stamp now counts only if there was no writer.

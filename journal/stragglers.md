@@ -12,7 +12,7 @@ that ran a tenth of the time made a move five times as long. After the majority 
 | The leader fetches everything | A slow follower never matters, but the leader's uplink carries every byte twice, and nothing helps when that uplink is the slow part |
 | The leader assigns relays by their progress | Its reports are a second old, and the largest moves start before it has any |
 | Each member bypasses the relays that it finds late | Members that disagree fetch a piece twice. If each blames the others, the source sends everything three times |
-| One verdict for the namespace, carried by every request and response (chosen) | The highest sequence number wins, so members agree after one message. At most one member is bypassed, for 30 s, and the verdict changes at most once a second |
+| One verdict for the namespace, carried by every request and response (chosen) | The highest sequence number wins, so members agree after one message. At most one member is bypassed, and the verdict changes at most once a second |
 
 A relay is late after 100 ms plus three times the slowest recent or outstanding response of the source, so a slow source makes nobody late. A wait is counted in intervals, so a paused process does not blame its peers.
 Under an operator's bandwidth limit no relay is late, because a piece may wait for its turn for any time.
@@ -58,6 +58,33 @@ One logged run of `uncapped-short` on an overloaded host had at most six verdict
 
 The late member could also blame a healthy one. It fetches nothing from the source, so it had no response time to compare with. It now gives no verdicts.
 `BulkTransferTest` once counted 147 MB for a copy of 101 MB before these changes, which fits that cause. The logged run was not repeated.
+
+## One late answer is weak evidence
+
+At a load average of 100, `BulkTransferTest` found that a healthy relay had forwarded 4 MiB instead of at least 8: by reading, one late answer had bypassed it for the rest of the copy.
+
+| Option | Assessment |
+|---|---|
+| A higher threshold | A member that runs a tenth of the time answers a small window within it, and then sets the pace |
+| Several late answers | The pieces in flight are late together after any pause |
+| A verdict lasts 2 s, and four times as long if it recurs, up to 30 s (chosen) | A member that is really slow costs two more late rounds, once. Only the verdict's author ends it early, so the members do not each change the routes |
+
+## A leader whose restore hangs
+
+A handover needed a lead of 16 MiB, so a smaller copy waited for its leader without a bound. The leader now also hands over when a majority finished as long ago as it took, and at least 10 s.
+
+## What the drain learns
+
+On 16 machines at `0d2843d3` (one run each), `slow-member` deleted its last copy 30 s after the last switch, and `busy-volumes` gave its slowest destination 20 further moves while ten there had run for 10–30 s.
+
+| Cause, by reading and from the coordinator's log | Change |
+|---|---|
+| A move reported its fastest member | It also reports what a member that is far behind lacks. The drain uses that member's rate and remainder |
+| Moves that left the slow member out ended in 1–5 s, so its namespace always had the least backlog | Each adds up to 64 MiB to the backlog, which decays by 3% a second. The drain does not learn when a member has caught up |
+| Moves accumulate on a slow destination, so it supplied most rate samples and became the reference | Slowness is relative to the median destination |
+| A relocation expected the best rate of any destination, of up to 59 noisy ones | It expects their median |
+
+Unit tests reproduce each. **None was timed by itself.** The relocations of the 72-machine `uncapped` run were six moves, and it sent 1.04 bytes per byte without the clients' share (1.16 with it).
 
 ## What remains
 

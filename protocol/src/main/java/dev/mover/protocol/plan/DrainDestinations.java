@@ -255,7 +255,10 @@ final class DrainDestinations {
     long backlog =
         DrainQueue.isSmall(sizeBytes)
             ? destination.own.moveCount + destination.other.moveCount + 1
-            : destination.own.remainingBytes + destination.other.remainingBytes + (long) destination.catchUpBytes + sizeBytes;
+            : destination.own.remainingBytes
+                + destination.other.remainingBytes
+                + (long) destination.catchUpBytes
+                + sizeBytes;
     double requestLoad =
         destination.requestsPerSecond
             / (BASE_REQUESTS_PER_SECOND + totalRequestsPerSecond / permittedCount);
@@ -281,7 +284,9 @@ final class DrainDestinations {
   /** Small moves also avoid a destination whose large ones lag, since those may be the tail. */
   private double computeSlowness(Destination destination) {
     double durationRatio =
-        Math.exp(Math.max(destination.smallLogRatio, destination.largeLogRatio - typicalLargeLogRatio))
+        Math.exp(
+                Math.max(
+                    destination.smallLogRatio, destination.largeLogRatio - typicalLargeLogRatio))
             / SLOWNESS_TOLERANCE;
     double leftOutRatio = Math.pow(MAX_RATIO, destination.leftOutFraction) / SLOWNESS_TOLERANCE;
     return Math.max(destination.latencyRatio, Math.max(durationRatio, leftOutRatio));

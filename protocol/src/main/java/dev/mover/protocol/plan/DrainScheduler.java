@@ -575,7 +575,9 @@ public final class DrainScheduler {
     boolean wasCopying = move.getRemainingBytes() > 0;
     if (isVerified && !move.isVerified()) {
       destinations.recordVerification(
-          move.getDestination(), response.getRecord().getVerifiedMembersCount(), move.getCandidate().sizeBytes());
+          move.getDestination(),
+          response.getRecord().getVerifiedMembersCount(),
+          move.getCandidate().sizeBytes());
     }
     removeMove(move);
     long addedBytes = move.recordRound(response, isVerified, latency);

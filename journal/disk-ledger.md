@@ -24,3 +24,11 @@ The levels and their values are unchanged. A reservation delays other reservatio
 | A ballast file, released for an entry that the majority waits for | It only narrows [uncommitted-write-blocks-full-namespace](bugs/uncommitted-write-blocks-full-namespace.md): the admitted writes can exceed any affordable ballast, and the program that filled the disk can take what is released |
 | Reservations for inbound moves on the nodes | The planner counts them against the reported space, which would then include them twice |
 | Allocating for `NO_HOLE` | A move copies only non-zero chunks, so the allocation would have to become versioned state |
+
+## Held writes
+
+In `full-source-short` at `8125d71e`, the source's members together received 287 MiB/s before the drain and 248 during it, against 8 MiB/s sent before it: each held write was sent whole every 100 ms.
+After such a refusal the gateway now sends attempts without a body and without a known version, which can never be applied, until storage has space or the copy has moved.
+Storage invites these probes, so an older node gets none, and neither does a refused trim, which needs less space.
+
+In that run the source was empty after 9.3 s, but its volumes' writes waited up to 7.5 s, against a target of 5. The busy volume of 128 MiB started after 0.7 s and took 6.6 s, beside 20 other moves.

@@ -239,7 +239,8 @@ final class DrainReclaimer {
    * Returns empty if nothing remains to do. Otherwise returns when the copy becomes eligible by
    * itself, or {@link Long#MAX_VALUE}.
    */
-  private OptionalLong reclaimCopy(Attempt attempt, @Nullable MoveOutcome outcome) throws IOException {
+  private OptionalLong reclaimCopy(Attempt attempt, @Nullable MoveOutcome outcome)
+      throws IOException {
     OldCopy copy = attempt.copy();
     if (!ownedNamespaces.contains(copy.demand().namespace())) {
       return OptionalLong.empty();

@@ -185,7 +185,9 @@ final class Sweep {
         sinceProgress.reset().start();
       }
       Duration timeout =
-          remainingIds.size() < MIN_BACKLOG_COUNT ? DRAIN_PROGRESS_TIMEOUT : BACKLOG_PROGRESS_TIMEOUT;
+          remainingIds.size() < MIN_BACKLOG_COUNT
+              ? DRAIN_PROGRESS_TIMEOUT
+              : BACKLOG_PROGRESS_TIMEOUT;
       if (remainingIds.isEmpty() || sinceProgress.elapsed().compareTo(timeout) > 0) {
         return;
       }

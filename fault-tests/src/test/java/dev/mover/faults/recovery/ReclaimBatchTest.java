@@ -16,7 +16,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 /** A drain reclaims small old copies in batches, in which each keeps its own guard and result. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 final class ReclaimBatchTest extends RecoveryTestBase {
-  private static final String RECLAIM_FAILPOINT = "coordinator.before.Reclaim";
+  private static final String QUARANTINE_FAILPOINT = "coordinator.before.Quarantine";
 
   /** Only a copy's own Reclaim, or the read-back of a large copy, reaches this. */
   private static final String SINGLE_RECLAIM = "storage.awaitSharedCall";
@@ -27,9 +27,9 @@ final class ReclaimBatchTest extends RecoveryTestBase {
   @Order(1)
   void smallCopiesNeedNoReclaimOfTheirOwn() throws IOException {
     source.setFailpoint(SINGLE_RECLAIM, Action.PASS);
-    drainUntilReclaim();
+    drainUntilQuarantine();
 
-    cluster.getFailpoints(COORDINATOR_ID).clearAction(RECLAIM_FAILPOINT);
+    cluster.getFailpoints(COORDINATOR_ID).clearAction(QUARANTINE_FAILPOINT);
 
     waitUntil("ns-1 is empty", () -> readStatus().get("verdict").asText().equals("EMPTY"));
     for (String nodeId : source.getMemberIds()) {
@@ -40,12 +40,12 @@ final class ReclaimBatchTest extends RecoveryTestBase {
   @Test
   @Order(2)
   void copyThatHasGrownOrMovedOnIsReclaimedAlone() throws IOException {
-    drainUntilReclaim();
+    drainUntilQuarantine();
     resources.get(0).writeData(6 * MEBIBYTE);
     runMover("namespace open ns-1");
     awaitMove(startMove(resources.get(1), source), "SWITCHED");
 
-    cluster.getFailpoints(COORDINATOR_ID).clearAction(RECLAIM_FAILPOINT);
+    cluster.getFailpoints(COORDINATOR_ID).clearAction(QUARANTINE_FAILPOINT);
 
     waitUntil("no old copy remains", () -> readStatus().get("oldCopyCount").asInt() == 0);
     for (TestResource resource : resources) {
@@ -57,15 +57,14 @@ final class ReclaimBatchTest extends RecoveryTestBase {
   @Test
   @Order(3)
   void editedOldCopyAndDamagedCurrentCopyKeepOnlyTheirOwnOldCopies() throws IOException {
-    List<Path> oldReplicas = drainUntilReclaim();
+    List<Path> oldReplicas = drainUntilQuarantine();
     TestResource edited = resources.get(0);
-    // The members rename their replicas into quarantine only for their checks.
     edited.addForeignWrite(oldReplicas.get(0));
     // Without a repair, the damage remains.
     destination.setFailpoint("storage.fetchSnapshot", Action.THROW);
     resources.get(1).corruptReplica(locateReplica(resources.get(1), destination.awaitFollower()));
 
-    cluster.getFailpoints(COORDINATOR_ID).clearAction(RECLAIM_FAILPOINT);
+    cluster.getFailpoints(COORDINATOR_ID).clearAction(QUARANTINE_FAILPOINT);
 
     awaitLogMessage(COORDINATOR_ID, "is not intact");
     waitUntil(
@@ -80,7 +79,7 @@ final class ReclaimBatchTest extends RecoveryTestBase {
   }
 
   /** Returns one member's old replicas of {@link #resources}. */
-  private List<Path> drainUntilReclaim() throws IOException {
+  private List<Path> drainUntilQuarantine() throws IOException {
     runMover("namespace open ns-1");
     resources.clear();
     for (int index = 0; index < 4; index++) {
@@ -91,9 +90,9 @@ final class ReclaimBatchTest extends RecoveryTestBase {
       awaitCompleteReplicas(resource, source);
       replicas.add(locateReplica(resource, source.awaitFollower()));
     }
-    cluster.getFailpoints(COORDINATOR_ID).setAction(RECLAIM_FAILPOINT, Action.BLOCK);
+    cluster.getFailpoints(COORDINATOR_ID).setAction(QUARANTINE_FAILPOINT, Action.BLOCK);
     runMover("drain start ns-1 --wait");
-    awaitFailpoint(COORDINATOR_ID, RECLAIM_FAILPOINT);
+    awaitFailpoint(COORDINATOR_ID, QUARANTINE_FAILPOINT);
     for (TestResource resource : resources) {
       awaitCompleteReplicas(resource, destination);
     }

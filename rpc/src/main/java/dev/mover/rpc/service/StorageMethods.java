@@ -11,6 +11,8 @@ import dev.mover.protocol.CopyRecords;
 import dev.mover.protocol.ExecuteBatchRequest;
 import dev.mover.protocol.ExecuteBatchResponse;
 import dev.mover.protocol.HandoverRequest;
+import dev.mover.protocol.InspectBatchRequest;
+import dev.mover.protocol.InspectBatchResponse;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.ListChangedCopiesRequest;
@@ -30,8 +32,6 @@ import dev.mover.protocol.TransferBatchResponse;
 import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.WriteRequest;
-import dev.mover.protocol.InspectBatchRequest;
-import dev.mover.protocol.InspectBatchResponse;
 import dev.mover.rpc.RpcMethod;
 
 /** The calls that a namespace's leader serves; storage_service.proto describes each request. */

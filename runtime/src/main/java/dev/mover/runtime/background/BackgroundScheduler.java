@@ -407,7 +407,8 @@ public final class BackgroundScheduler {
     admitDiskWork(queue, work, nowNanos, nowNanos);
   }
 
-  private void admitDiskWork(PacedQueue queue, Work work, long diskPriority, long workRatePriority) {
+  private void admitDiskWork(
+      PacedQueue queue, Work work, long diskPriority, long workRatePriority) {
     TimeSlices.beginBackgroundWork();
     RunningWork outer = RUNNING_WORK.get();
     if (outer != null) {
@@ -417,8 +418,8 @@ public final class BackgroundScheduler {
     // each of the dozens of operations on a small replica would wait for the whole queue.
     long sizePenalty =
         Duration.ofSeconds(1).toNanos()
-                * Math.min(work.amount(), MAX_OPERATION_BYTES)
-                / MAX_OPERATION_BYTES;
+            * Math.min(work.amount(), MAX_OPERATION_BYTES)
+            / MAX_OPERATION_BYTES;
     sampleRunQueue();
     workRate.awaitAdmission(WorkRateQueue.createCharge(work), workRatePriority + sizePenalty);
     queue.awaitAdmission(work, diskPriority + sizePenalty);

@@ -20,6 +20,7 @@ import dev.mover.protocol.namespace.RecoveryRules;
 import dev.mover.protocol.recovery.NamespaceReconciler;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.service.NamespaceLocator;
+import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.concurrent.WorkerThreads;
 import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;
@@ -37,9 +38,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Objects;
-import dev.mover.rpc.service.StorageMethods;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Proposes the commands of coordinators and gateways, adding what only the leader can know. */

@@ -5,6 +5,8 @@ import dev.mover.protocol.CopyIds;
 import dev.mover.protocol.CopyRecords;
 import dev.mover.protocol.ExecuteBatchRequest;
 import dev.mover.protocol.ExecuteBatchResponse;
+import dev.mover.protocol.InspectBatchRequest;
+import dev.mover.protocol.InspectBatchResponse;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.NamespaceCommand;
@@ -14,8 +16,6 @@ import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.rpc.server.HandlerPool;
 import dev.mover.rpc.server.RpcServer;
-import dev.mover.protocol.InspectBatchRequest;
-import dev.mover.protocol.InspectBatchResponse;
 import dev.mover.rpc.service.StorageMethods;
 
 /**

@@ -64,7 +64,10 @@ public final class InspectionService {
   }
 
   boolean isOldCopy(CopyId id) {
-    return replicas.findReplica(id).filter(replica -> replica.getRecord().hasSuccessor()).isPresent();
+    return replicas
+        .findReplica(id)
+        .filter(replica -> replica.getRecord().hasSuccessor())
+        .isPresent();
   }
 
   ReplicaReport inspectReplica(InspectRequest request, Walk walk) throws IOException {

@@ -1,9 +1,13 @@
 package dev.mover.storage.reclaim;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.InspectBatchRequest;
+import dev.mover.protocol.InspectBatchResponse;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.NamespaceCommand;
@@ -17,10 +21,6 @@ import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.service.StorageMethods;
 import dev.mover.storage.peer.NamespaceGroup;
 import java.io.IOException;
-import dev.mover.protocol.InspectBatchRequest;
-import dev.mover.protocol.InspectBatchResponse;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -64,8 +64,8 @@ public final class ReclaimService {
 
   /**
    * Like {@link #reclaimCopy} for each of {@code requests}, with one call for each step of all. The
-   * result omits a copy that is large, or whose current copy is large, has moved on, or cannot be read in
-   * {@code currentNamespace}.
+   * result omits a copy that is large, or whose current copy is large, has moved on, or cannot be
+   * read in {@code currentNamespace}.
    *
    * @param currentNamespace is at feature level 4
    */
@@ -170,7 +170,8 @@ public final class ReclaimService {
     group.checkLeader();
     InspectBatchRequest batch =
         createBatch(
-            Lists.transform(copies, copy -> createReadBack(copy.request(), copy.getCurrentRoute())));
+            Lists.transform(
+                copies, copy -> createReadBack(copy.request(), copy.getCurrentRoute())));
     try {
       return namespaces
           .getClient(namespace)

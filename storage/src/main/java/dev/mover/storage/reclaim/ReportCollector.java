@@ -1,8 +1,13 @@
 package dev.mover.storage.reclaim;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Streams;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.InspectBatchRequest;
+import dev.mover.protocol.InspectBatchResponse;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.NodeAddress;
@@ -22,13 +27,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import dev.mover.protocol.InspectBatchRequest;
-import dev.mover.protocol.InspectBatchResponse;
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Streams;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects every member's report about a copy. Runs on the leader. A sweep's inspections of small

@@ -6,6 +6,7 @@ import dev.mover.protocol.ReplicaReport;
 import dev.mover.rpc.server.HandlerPool;
 import dev.mover.rpc.server.RpcServer;
 import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.runtime.background.BackgroundScheduler.DiskOperation;
 import dev.mover.storage.peer.InspectReplicaRequest;
 import dev.mover.storage.peer.InspectReplicaRequest.Walk;
 import dev.mover.storage.peer.InspectReplicasRequest;
@@ -15,7 +16,6 @@ import dev.mover.storage.peer.ReplicaReports;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import dev.mover.runtime.background.BackgroundScheduler.DiskOperation;
 import java.util.Optional;
 
 /** Answers a leader's requests for this member's reports. */

@@ -95,3 +95,51 @@ The rest is spread over Java code that 512 pieces do not get compiled, and over 
 
 A scattered move is bound by the device: 160 MiB in 40,960 extents need 42,000 writes on each member, against 400 for one extent. Its time, 9–10 s on one shared disk, did not change.
 Fewer writes would need the holes to be filled, or another format.
+
+## Fewer calls, streams and wake-ups
+
+A profile of all six members (async-profiler, with kernel stacks) was flat. AES-GCM, CRC32C and copies were under a quarter of the samples for blobs. The rest was work for each record, frame and piece, and the probes, which cost by the second.
+
+| Finding | Change |
+|---|---|
+| The engine processed one record per call, and allocated a direct copy of each heap buffer | The engine of Netty's handler, which processes many, on direct buffers. During a handshake it still takes one record, and needs room for all of it |
+| TLS already authenticates a frame | No CRC32C of frames under TLS. The content's checksums remain |
+| An uplink's limit follows its use, so a destination sent frames of 16 KiB on any link | 128 KiB until the link has shown a queue, and then 1 ms of its rate instead of 0.5 |
+| Pieces that only waited at a sender opened up to 8 streams, with two handshakes each | A further stream needs 256 KiB per round trip or per millisecond on the newest |
+| On an overloaded host, the polls of waiting pieces were about a sixth of the transfer's samples | The first follows 150 ms instead of 50, and the interval grows to 1 s |
+| Most admissions read a file in `/proc` | Once per interval, unless work waits or the capacity is known |
+| A volume's piece was two writes, and its read-back passed through the heap | One write. A full group without pending changes is hashed in the read buffer |
+| At full size, handshakes were a fifth of the source leader's Java samples. **Wrong guess: with the destinations.** They were with its own members, one for each concurrent inspection | Inspections are multiplexed, and a client offers one key share instead of two |
+
+**None was timed by itself, nor against its parent commit:** those runs timed out on the idle machine, and were dominated by noise on the shared one.
+
+### Cost until empty
+
+One resource of 512 MiB, TLS, no traffic, after two drains that warm the JVMs; sums over the six members, without JIT compilation. The versions alternated three times on an otherwise idle virtual machine with 32 cores,
+where the clusters for blobs and for the volume ran at once. The first run of 0.3.0 with blobs timed out. All figures are measured.
+
+| | `3544b871` | With these changes | Target | Limit, calculated |
+|---|---|---|---|---|
+| Blobs, CPU s/GiB | 21.0, 20.5 | 14.7, 14.2, 15.2 | 8 | 4 |
+| Volume, CPU s/GiB | 42.5, 39.3, 42.2 | 21.8, 20.9, 21.2 | 12 | 9 with six passes of SHA-256 |
+| Blobs; volume: seconds until empty | 3.3–3.4; 4.6–5.3 | 2.2–2.4; 2.6–2.7 | | |
+| Reads per byte of a volume: source; destination | 4; 6 | 1; 3 | 1.15; 3.3 | 1; 3 |
+
+Three local copies by `rsync -a --fsync` took 7.0–7.9 CPU s/GiB and 1.4–1.7 s in the same runs, without encryption, a network or a read-back.
+0.3.0 had cost 17 and 40 on other machines, and the version before these changes 11–13 and 21–23, so **a single warm move gains little or nothing.** The changes aim at many slow transfers on new processes.
+git/git took 22 CPU s/GiB in one run on a loaded host; the run of 0.3.0 beside it timed out.
+
+The script reads its counters between the move and the sweep twice, and misses what happens in between: two runs showed under 3 reads per byte. With one interval, each member read 1.00 in five drains of blobs.
+
+### What stands in the way
+
+| Cost | Size in the profile | Possible change, not built |
+|---|---|---|
+| Sockets and TLS | About 1.2 CPU s/GiB for each of three hops, near the 1.0 of a bare loop | None |
+| Thread switches and the wake-ups of a piece's threads | 12–17% in the kernel alone | Larger pieces, which lengthen every lateness threshold |
+| SHA-256 of a volume | 4.1 CPU s/GiB, half of it on receipt | The sender hashes once, and receivers check its CRC32C: about 1.4 less |
+| Allocation of piece buffers, and the copy for direct I/O | About 5% | Aligned slabs of huge pages |
+| The delay probes | About 0.08 cores for each active member, since reduced | |
+
+On separate machines the processors are no longer the first limit. At full size (`ecc26530`) the source's limit for its clients held work back from second 6 to 34, and pieces share that queue in proportion to their windows.
+The move of 1 GiB has at most 8 pieces in it, took 45 s, and switched 14 s after all others. A minimum window of up to 32 is the next thing to try.

@@ -96,6 +96,8 @@ At full size, on 72 machines at `7e29e025` (one invalid run), half of the moves 
 
 ## What remains
 
+[Later changes](stragglers.md#what-the-drain-learns) address the first two, and [a check after the start](single-checks.md#after-a-restart) the last.
+
 - **A slow member can still delay the end.** The largest move began after 0.4 s, went to its namespace, and was deleted 34 s after its switch. A move reports its fastest member, so it was not relocated.
   It should report its slowest one, and the first large moves should wait for the first verifications.
 - **Relocation costs bytes, and fired without a slow machine.** Rates during the nodes' compilation are poor evidence, and a move sends more until its abort. Three runs were above the bound of 1.15 with relocations, and one without.

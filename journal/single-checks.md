@@ -87,5 +87,8 @@ to make the files unwritable for others while they are open, or to let each memb
 | Check during the transfer | The disk is the limit, so the same reads take the same time |
 | Check each idle volume of at least 4 MiB after a start, and skip it in the first scrub (chosen) | No further reads and no new condition for the guard. The reads move ahead of the drain; one that begins at once still pays for them |
 
+A volume of 128 MiB that was drained 20 s after a restart cost the source 4.04 reads per byte at `1167ec42`, and 1.01 with the check (measured, one run each).
+At full size, with its written volumes and the clients' reads, the source read 1.84 before and 1.51 at `ecc26530`, which differ in much else. `slow-disk` was not repeated.
+
 Reviewing these conditions exposed an older gap. A process that had a volume mapped during the member's report could write to a dirty page, which sets no change time, and exit before the unlink.
 A report's stamp now counts only if there was no writer.

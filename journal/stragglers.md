@@ -75,7 +75,7 @@ A handover needed a lead of 16 MiB, so a smaller copy waited for its leader with
 
 ## What the drain learns
 
-On 16 machines at `0d2843d3` (one run each), `slow-member` deleted its last copy 30 s after the last switch, and `busy-volumes` gave its slowest destination 20 further moves while ten there had run for 10–30 s.
+On 16 machines at `0d2843d3` (one run each), `slow-member` deleted its last copy 30 s after the last switch, and `busy-volumes` gave its slowest destination 20 further moves while about ten there were unfinished, the oldest after 30 s.
 
 | Cause, by reading and from the coordinator's log | Change |
 |---|---|

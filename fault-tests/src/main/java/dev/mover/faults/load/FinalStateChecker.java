@@ -56,6 +56,16 @@ record FinalStateChecker(
                 FinalStateChecker::getState, TreeMap::new, Collectors.counting()));
   }
 
+  void checkCopyEnds(ForkClient client) {
+    awaitPromise(
+        Promise.RECOVERY,
+        "the last copy has ended",
+        () -> {
+          client.finishCopy();
+          return true;
+        });
+  }
+
   void checkImportEnds(ImportClient importer) {
     awaitPromise(
         Promise.RECOVERY,

@@ -49,6 +49,7 @@ public final class Workload implements Closeable {
   private static final Duration LFS_THINK_TIME = Duration.ofSeconds(1);
   private static final Duration FEED_THINK_TIME = Duration.ofMillis(200);
   private static final Duration OPERATOR_THINK_TIME = Duration.ofSeconds(1);
+  private static final Duration FORK_THINK_TIME = Duration.ofSeconds(2);
   private static final Duration SETUP_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration STOP_TIMEOUT = Duration.ofMinutes(4);
   private static final Logger LOG = LoggerFactory.getLogger(Workload.class);
@@ -58,7 +59,9 @@ public final class Workload implements Closeable {
   }
 
   private final ClientContext context;
+  private final long seed;
   private final LoadSpec load;
+  private final List<ForkClient> forkClients = new ArrayList<>();
   private final Consumer<Violation> violations;
   private final List<ResourceClient> writers = new ArrayList<>();
   private final List<Closeable> otherClients = new ArrayList<>();
@@ -86,6 +89,7 @@ public final class Workload implements Closeable {
       gateways.add(Gateway.connect(entry.getKey(), entry.getValue(), token, trust));
     }
     this.context = new ClientContext(gateways, history, new Random(seed));
+    this.seed = seed;
     this.load = load;
     this.violations = violations;
   }
@@ -113,6 +117,7 @@ public final class Workload implements Closeable {
     for (int index = 0; index < VOLUME_COUNT; index++) {
       startResourceClients(Resource.Kind.VOLUME, prefix + "/volume-" + index, false);
     }
+    startForkClients(prefix);
     for (int index = 0; index < LIFECYCLE_NAME_COUNT; index++) {
       Resource.Kind kind = index % 3 == 0 ? Resource.Kind.VOLUME : Resource.Kind.REPOSITORY;
       names.add(prefix + "/temporary-" + index);
@@ -264,6 +269,10 @@ public final class Workload implements Closeable {
       throws IOException {
     FinalStateChecker checker =
         new FinalStateChecker(context, scratchDirectory, dataDirectories, violations);
+    for (ForkClient client : forkClients) {
+      checker.checkCopyEnds(client);
+      writers.addAll(client.listKeptCopies());
+    }
     Map<String, Long> moveCounts = checker.checkMovesEnd(createOperator(names));
     for (ImportClient importer : importers) {
       checker.checkImportEnds(importer);
@@ -285,6 +294,21 @@ public final class Workload implements Closeable {
       otherClients.forEach(closer::register);
       importers.forEach(closer::register);
       context.gateways().forEach(gateway -> closer.register(gateway.git()));
+    }
+  }
+
+  /** The clients have random numbers of their own, so that those of the others stay the same. */
+  private void startForkClients(String prefix) {
+    for (Resource.Kind kind : Resource.Kind.values()) {
+      List<Resource> sources =
+          listPermanentResources().stream()
+              .filter(resource -> resource.kind() == kind && names.contains(resource.name()))
+              .toList();
+      ClientContext forkContext =
+          new ClientContext(context.gateways(), context.history(), new Random(seed));
+      ForkClient client = new ForkClient(forkContext, prefix + "/copy" + kind.path, sources);
+      forkClients.add(client);
+      startLoop(forkContext, FORK_THINK_TIME, client::runStep);
     }
   }
 
@@ -360,7 +384,10 @@ public final class Workload implements Closeable {
   }
 
   private void startLoop(Duration thinkTime, Step step) {
-    ClientContext timing = context.forkContext();
+    startLoop(context.forkContext(), thinkTime, step);
+  }
+
+  private void startLoop(ClientContext timing, Duration thinkTime, Step step) {
     Runnable loop =
         () -> {
           while (!stopped) {

@@ -397,6 +397,25 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/CopyJob'}}}
         default: {$ref: '#/components/responses/Error'}
+  /volumes/resize:
+    post:
+      operationId: resizeVolume
+      summary: Grow a volume
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, sizeBytes]
+              properties:
+                name: {type: string}
+                sizeBytes: {type: integer, format: int64}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Resource'}}}
+        default: {$ref: '#/components/responses/Error'}
   /volumes/rename:
     post:
       operationId: renameVolume

@@ -11,6 +11,7 @@ import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.Route;
 import dev.mover.protocol.SweptCopy;
 import dev.mover.protocol.directory.Resources;
+import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.plan.SweepProcedure;
 import dev.mover.runtime.RandomIds;
 import java.io.IOException;
@@ -95,6 +96,9 @@ final class SweepCandidates {
     for (CopyRecord record : records) {
       names.reconcileName(namespace, record, findResource(resources, record));
       reconcileClosedHint(namespace, record, findResource(resources, record), dryRun);
+      if (!dryRun) {
+        reconcileSizeHint(namespace, record, findResource(resources, record));
+      }
     }
     List<CopyId> ids =
         records.stream()
@@ -157,6 +161,27 @@ final class SweepCandidates {
           namespace,
           "%s is listed as closed, but a recovery has lost that write; %s"
               .formatted(resource.getName(), obstacle));
+    }
+  }
+
+  /** A gateway may have failed between a resize and its hint, or a recovery has lost either. */
+  private void reconcileSizeHint(String namespace, CopyRecord listed, ResourceRecord resource)
+      throws IOException {
+    long hintBytes = resource.getSpec().getVolumeSizeBytes();
+    if (listed.getSpec().getVolumeSizeBytes() == hintBytes
+        || !resource.getRoute().equals(createRoute(namespace, listed))) {
+      return;
+    }
+    // Only a record that was read after the hint proves that the hint is too high.
+    CopyRecord copy = cluster.storage().readCopies(namespace, List.of(listed.getId())).getFirst();
+    if (Copies.isCurrent(copy)) {
+      DirectoryCommand.Builder command = DirectoryCommand.newBuilder();
+      command
+          .getSetVolumeSizeBuilder()
+          .setResourceId(resource.getId())
+          .setSizeBytes(copy.getSpec().getVolumeSizeBytes())
+          .setLostSizeBytes(hintBytes);
+      var _ = cluster.executeRepair(command);
     }
   }
 

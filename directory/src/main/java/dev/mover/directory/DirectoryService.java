@@ -136,8 +136,9 @@ final class DirectoryService implements Closeable {
     for (DirectoryCommand.Builder command : entry.getCommandsBuilderList()) {
       command.setTimeMillis(timeMillis).setFeatureLevel(featureLevel).setRuleRevision(1);
       if (featureLevel < FeatureLevel.RELEASE_0_4
-          && !command.getReserveName().getForkSourceId().isEmpty()) {
-        throw new RpcException(Status.UNAVAILABLE, "a copy needs the directory to be upgraded");
+          && (command.hasSetVolumeSize()
+              || !command.getReserveName().getForkSourceId().isEmpty())) {
+        throw new RpcException(Status.UNAVAILABLE, "a member of the directory is not upgraded");
       }
     }
     assignNamespaces(entry);

@@ -102,6 +102,14 @@ public final class TestVolume implements Closeable {
     return changes;
   }
 
+  public synchronized Change resize(long sizeBytes) throws IOException {
+    Change.Builder change = Change.newBuilder();
+    change.getReceiptBuilder().setVersion(store.getVersionedDigest().version() + 1);
+    change.getAttributesBuilder().setVolumeSizeBytes(sizeBytes);
+    applyChange(change.build());
+    return change.build();
+  }
+
   public void applyChange(Change change) throws IOException {
     store.apply(change, null);
   }

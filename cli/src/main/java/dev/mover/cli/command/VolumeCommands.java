@@ -89,6 +89,24 @@ final class VolumeCommands extends ResourceCommands {
             "Renamed volume %s to %s.".formatted(name, newName));
   }
 
+  @Command(name = "resize", description = "Grow a volume. Its client sees that when it reconnects.")
+  void resizeVolume(
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(
+              names = "--size",
+              required = true,
+              paramLabel = "SIZE",
+              converter = SizeConverter.class,
+              description = "The new logical size, such as 16GiB.")
+          long sizeBytes)
+      throws IOException {
+    getOutput()
+        .printResult(
+            connect().post("/volumes/resize", Map.of("name", name, "sizeBytes", sizeBytes)),
+            "Volume %s has %s. Reconnect its client, and then grow its file system."
+                .formatted(name, Sizes.format(sizeBytes)));
+  }
+
   @Command(name = "reopen", description = "Reopen a closed volume.")
   void reopenVolume(@Parameters(paramLabel = "NAME") String name) throws IOException {
     applyAction("reopen", name, "Reopened volume " + name + ".");

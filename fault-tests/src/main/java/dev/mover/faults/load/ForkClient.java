@@ -1,14 +1,15 @@
 package dev.mover.faults.load;
 
-import java.util.ArrayList;
-import java.util.Map;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.faults.history.Operation;
 import dev.mover.faults.history.Outcome;
-import java.util.Optional;
-import java.util.List;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Copies busy resources. The whole content of a copy is recorded as one read of its source, between
  * the request and the completion, so the checkers require it to be one instant of that interval.
@@ -110,7 +111,8 @@ final class ForkClient {
   private Operation readContent(Resource source, Resource copy) throws IOException {
     return switch (source.kind()) {
       case REPOSITORY -> new Operation.RefRead(KeptCopy.listRefs(context, copy));
-      case VOLUME -> new BlockCodec(source.id()).decodeBlocks(0, KeptCopy.readBlocks(context, copy));
+      case VOLUME ->
+          new BlockCodec(source.id()).decodeBlocks(0, KeptCopy.readBlocks(context, copy));
     };
   }
 }

@@ -1,23 +1,26 @@
 package dev.mover.faults.load;
 
-import dev.mover.bench.client.SmartHttpClient.Service;
-import dev.mover.bench.client.SmartHttpClient.RefCommand;
-import dev.mover.bench.client.CommitPack;
-import java.util.UUID;
-import org.eclipse.jgit.lib.ObjectId;
-import com.google.common.hash.Hashing;
-import java.util.TreeMap;
-import java.io.IOException;
-import java.nio.file.Path;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.net.URI;
-import java.util.Map;
 import com.google.common.collect.Maps;
+import com.google.common.hash.Hashing;
+import dev.mover.bench.client.CommitPack;
 import dev.mover.bench.client.SmartHttpClient;
-import java.util.List;
+import dev.mover.bench.client.SmartHttpClient.RefCommand;
+import dev.mover.bench.client.SmartHttpClient.Service;
 import dev.mover.volume.nbd.NbdClient;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Collectors;
-/** A writable copy. Its calls are not recorded, because no write of its own explains its content. */
+import org.eclipse.jgit.lib.ObjectId;
+
+/**
+ * A writable copy. Its calls are not recorded, because no write of its own explains its content.
+ */
 record KeptCopy(ClientContext context, Resource resource) implements ResourceClient {
   static Map<String, String> listRefs(ClientContext context, Resource repository)
       throws IOException {
@@ -25,7 +28,10 @@ record KeptCopy(ClientContext context, Resource resource) implements ResourceCli
         context
             .selectGateway()
             .git()
-            .listRefs(repository.name(), context.selectItem(List.of(Service.values())), name -> name.startsWith("refs/"));
+            .listRefs(
+                repository.name(),
+                context.selectItem(List.of(Service.values())),
+                name -> name.startsWith("refs/"));
     return new TreeMap<>(Maps.transformValues(refs, ObjectId::name));
   }
 

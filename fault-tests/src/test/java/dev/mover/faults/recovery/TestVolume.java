@@ -44,6 +44,17 @@ final class TestVolume implements TestResource {
     return new TestVolume(gateway, copyName, this);
   }
 
+  /** Writes the last block of the size that a new connection sees, and returns that size. */
+  synchronized long writeLastBlock() throws IOException {
+    byte[] data = new byte[4096];
+    ThreadLocalRandom.current().nextBytes(data);
+    try (NbdClient client = NbdClient.connect(uri)) {
+      client.write(client.getSizeBytes() - data.length, data);
+      acknowledgedExtents.put(client.getSizeBytes() - data.length, data);
+      return client.getSizeBytes();
+    }
+  }
+
   synchronized void attachAgain(GatewayClient gateway) {
     uri = URI.create(gateway.attachVolume(name).nbdUri());
   }

@@ -26,6 +26,7 @@ import dev.mover.gateway.api.resource.MetadataRoutes;
 import dev.mover.gateway.api.resource.NbdEndpoint;
 import dev.mover.gateway.api.resource.PurgeRoutes;
 import dev.mover.gateway.api.resource.RepackRoutes;
+import dev.mover.gateway.api.resource.ResizeRoutes;
 import dev.mover.gateway.api.resource.ResourceCreator;
 import dev.mover.gateway.api.resource.ResourceRenamer;
 import dev.mover.gateway.api.resource.ResourceWriteRoutes;
@@ -71,6 +72,7 @@ public record ApiRoutes(
             new MetadataRoutes(topology, recorder, authorizer, authors, router).getRoutes(),
             new PurgeRoutes(directory, topology, recorder, coordinators).getRoutes(),
             new RepackRoutes(directory, topology, recorder, authorizer, router).getRoutes(),
+            new ResizeRoutes(directory, topology, recorder, authorizer, router).getRoutes(),
             new FeedRoutes(directory, topology).getRoutes(),
             new MoveRoutes(directory, topology, coordinators).getRoutes(),
             new DrainRoutes(starter, drains).getRoutes(),

@@ -79,13 +79,7 @@ public final class Authenticator {
     boolean readOnly = !claims.scope().includes(Scope.WRITE);
     return catalog
         .findById(claims.resourceId())
-        .map(
-            volume ->
-                new NbdExport(
-                    volume.getId(),
-                    claims.attachment(),
-                    volume.getSpec().getVolumeSizeBytes(),
-                    readOnly));
+        .map(volume -> new NbdExport(volume.getId(), claims.attachment(), readOnly));
   }
 
   private Claims decodeHeader(String authorization) throws HttpError {

@@ -175,7 +175,7 @@ public final class Router implements ResourceAccess {
   }
 
   @Override
-  public WriterFence readFence(
+  public CopyRecord readRecord(
       String resourceId, long attachment, RequestBody smallRead, Deadline deadline)
       throws IOException {
     ReadRequest.Builder request =
@@ -184,8 +184,7 @@ public final class Router implements ResourceAccess {
             .setAttachment(attachment)
             .setOmitsContent(true);
     return withDeadline(deadline)
-        .readAttributes(RequestClass.UNLIMITED, resourceId, request, smallRead)
-        .getFence();
+        .readRecord(RequestClass.UNLIMITED, resourceId, request, smallRead);
   }
 
   public ByteString write(String resourceId, WriterFence fence, RequestBody body)
@@ -240,10 +239,10 @@ public final class Router implements ResourceAccess {
   public Attributes readAttributes(ResourceRoute resource, RequestBody smallRead)
       throws IOException {
     ReadRequest.Builder request = ReadRequest.newBuilder().setExpectedName(resource.getName());
-    return readAttributes(RequestClass.READ, resource.getId(), request, smallRead);
+    return readRecord(RequestClass.READ, resource.getId(), request, smallRead).getAttributes();
   }
 
-  private Attributes readAttributes(
+  private CopyRecord readRecord(
       RequestClass requestClass,
       String resourceId,
       ReadRequest.Builder request,
@@ -257,7 +256,7 @@ public final class Router implements ResourceAccess {
         routed.sendUntilAnswered(
             createMultiplexedReadSender(request, body.toByteString(), timer))) {
       recordAnswer(routed.getCopyId(), answer.response());
-      return answer.response().getRecord().getAttributes();
+      return answer.response().getRecord();
     }
   }
 
@@ -276,6 +275,15 @@ public final class Router implements ResourceAccess {
             .setIsImport(true)
             .setIsForced(isForced);
     return Attributes.parseFrom(commitWrite(volume.getId(), request, output -> {}).getOutcome());
+  }
+
+  /** Grows a volume, and returns its copy's record after the write. */
+  public CopyRecord resizeVolume(ResourceRoute volume, long sizeBytes) throws IOException {
+    WriteRequest.Builder request =
+        createWriteRequest(volume)
+            .setOperation(WriteRequest.Operation.RESIZE)
+            .setVolumeSizeBytes(sizeBytes);
+    return commitWrite(volume.getId(), request, output -> {}).getRecord();
   }
 
   /** Closes or reopens a resource, and returns its copy's record after the write. */

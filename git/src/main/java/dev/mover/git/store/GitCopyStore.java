@@ -88,6 +88,11 @@ final class GitCopyStore implements CopyStore {
   }
 
   @Override
+  public long getVolumeSizeBytes() {
+    return 0;
+  }
+
+  @Override
   public long getSizeBytes() {
     return applied.getState().getSizeBytes();
   }

@@ -51,6 +51,7 @@ public final class DirectoryCommands {
           COMMIT_CREATE,
           ABORT_CREATE,
           SET_CLOSED,
+          SET_VOLUME_SIZE,
           COMMIT_RENAME,
           UPDATE_MOVE,
           RELEASE_MOVE,

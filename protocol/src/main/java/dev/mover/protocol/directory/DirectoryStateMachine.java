@@ -182,6 +182,7 @@ public final class DirectoryStateMachine {
           resources.abortCreate(
               command.getAbortCreate().getResourceId(), command.getAbortCreate().getReason());
       case SET_CLOSED -> resources.setClosed(command);
+      case SET_VOLUME_SIZE -> resources.setVolumeSize(command.getSetVolumeSize());
       case BEGIN_RENAME -> renames.beginRename(command);
       case COMMIT_RENAME -> renames.commitRename(command);
       case ROTATE_NAMES -> renames.rotateNames(command);

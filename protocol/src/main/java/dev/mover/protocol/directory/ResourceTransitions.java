@@ -126,6 +126,9 @@ final class ResourceTransitions {
       ResourceRecord.Builder updated = resource.toBuilder().setState(State.LIVE);
       if (resource.hasFork() && commit.hasForkPoint()) {
         updated.getForkBuilder().setPoint(commit.getForkPoint());
+        if (commit.getForkPoint().getVolumeSizeBytes() != 0) {
+          updated.getSpecBuilder().setVolumeSizeBytes(commit.getForkPoint().getVolumeSizeBytes());
+        }
       }
       tables.putResource(updated);
     } else {
@@ -157,6 +160,16 @@ final class ResourceTransitions {
         updated.setRevision(tables.appendChange(resource.getId()));
       }
       tables.putResource(updated);
+    }
+  }
+
+  void setVolumeSize(DirectoryCommand.SetVolumeSize hint) throws GuardException {
+    ResourceRecord.Builder volume = requireResource(hint.getResourceId()).toBuilder();
+    long sizeBytes = volume.getSpec().getVolumeSizeBytes();
+    if (hint.getSizeBytes() > sizeBytes || hint.getLostSizeBytes() == sizeBytes) {
+      volume.getSpecBuilder().setVolumeSizeBytes(hint.getSizeBytes());
+      requireValidSpec(volume.getSpec());
+      tables.putResource(volume);
     }
   }
 

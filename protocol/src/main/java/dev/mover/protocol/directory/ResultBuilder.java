@@ -28,6 +28,7 @@ final class ResultBuilder {
         addResource(command.getSetClosed().getResourceId());
         result.setEpochFloor(tables.getEpochFloor());
       }
+      case SET_VOLUME_SIZE -> addResource(command.getSetVolumeSize().getResourceId());
       case BEGIN_RENAME -> addResource(command.getBeginRename().getResourceId());
       case COMMIT_RENAME -> addResource(command.getCommitRename().getResourceId());
       case RECORD_DELETED -> addResource(command.getRecordDeleted().getCopy().getResourceId());

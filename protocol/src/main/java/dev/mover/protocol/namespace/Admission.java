@@ -97,7 +97,7 @@ public final class Admission {
       return new Refused(Status.RETRY);
     }
     Status status = checkAttributes(copy.getAttributes(), request);
-    if (status == Status.OK && isForbiddenInSnapshot(copy, request)) {
+    if (status == Status.OK && findViolation(copy, request).isPresent()) {
       status = Status.INVALID;
     }
     return status == Status.OK
@@ -105,13 +105,27 @@ public final class Admission {
         : new Refused(status);
   }
 
-  /** Returns whether {@code request} would change the content of a read-only resource. */
-  public static boolean isForbiddenInSnapshot(CopyRecord copy, WriteRequest request) {
-    return copy.getSpec().getReadOnly()
-        && switch (request.getOperation()) {
+  /** Returns the user's message if {@code request} is INVALID, now and at every later version. */
+  public static Optional<String> findViolation(CopyRecord copy, WriteRequest request) {
+    boolean changesContent =
+        switch (request.getOperation()) {
           case CLOSE, REOPEN, RENAME -> false;
-          case CONTENT, ATTACH, OPEN_SESSION, UNRECOGNIZED -> true;
+          case CONTENT, ATTACH, OPEN_SESSION, RESIZE, UNRECOGNIZED -> true;
         };
+    String name = copy.getAttributes().getName();
+    if (changesContent && copy.getSpec().getReadOnly()) {
+      return Optional.of(name + " is a read-only copy; write to a copy of it");
+    }
+    // An earlier write of the same batch has changed only the attributes.
+    long sizeBytes =
+        Math.max(copy.getSpec().getVolumeSizeBytes(), copy.getAttributes().getVolumeSizeBytes());
+    if (request.getOperation() == WriteRequest.Operation.RESIZE
+        && request.getVolumeSizeBytes() < sizeBytes) {
+      return Optional.of(
+          "%s has %d bytes, and cannot shrink to %d"
+              .formatted(name, sizeBytes, request.getVolumeSizeBytes()));
+    }
+    return Optional.empty();
   }
 
   /** Returns whether the destination of a move may own the resource. See HoldClients. */
@@ -146,6 +160,7 @@ public final class Admission {
     WriterFence fence = attributes.getFence();
     return switch (request.getOperation()) {
       case CLOSE, REOPEN, RENAME -> Status.OK;
+      case RESIZE -> checkWriter(attributes, true);
       case ATTACH ->
           checkWriter(
               attributes,
@@ -199,6 +214,7 @@ public final class Admission {
           request.getIsImport()
               ? detachClient(current, skipCount)
               : raiseAttachment(current, skipCount);
+      case RESIZE -> current.toBuilder().setVolumeSizeBytes(request.getVolumeSizeBytes()).build();
       case OPEN_SESSION -> raiseSession(current, skipCount);
       case RENAME ->
           request.getNameVersion() > current.getNameVersion()

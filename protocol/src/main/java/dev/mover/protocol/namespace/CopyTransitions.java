@@ -151,7 +151,9 @@ final class CopyTransitions {
             && !point.getDigest().isEmpty()
             && Copies.retainsReplica(copy, point.getVersion()),
         "FinishFork needs a STAGING fork that is not held, and the version of retained replicas",
-        activateCopy().setVersion(point.getVersion()).setForkPoint(point));
+        setVolumeSize(activateCopy(), point.getVolumeSizeBytes())
+            .setVersion(point.getVersion())
+            .setForkPoint(point));
   }
 
   private CommandResult applyWrite(NamespaceCommand.Write write) {
@@ -523,7 +525,16 @@ final class CopyTransitions {
   private static CopyRecord.Builder replaceAttributes(
       CopyRecord.Builder next, Attributes attributes) {
     String name = (attributes.getName().isEmpty() ? next.getAttributes() : attributes).getName();
-    return setName(next.setAttributes(attributes), name);
+    return setName(
+        setVolumeSize(next.setAttributes(attributes), attributes.getVolumeSizeBytes()), name);
+  }
+
+  private static CopyRecord.Builder setVolumeSize(CopyRecord.Builder next, long sizeBytes) {
+    if (sizeBytes != 0) {
+      next.getSpecBuilder().setVolumeSizeBytes(sizeBytes);
+      next.getAttributesBuilder().setVolumeSizeBytes(sizeBytes);
+    }
+    return next;
   }
 
   private static CopyRecord.Builder setName(CopyRecord.Builder next, String name) {

@@ -46,6 +46,7 @@ public record ForkReplicas(Map<String, RestoreProgress> members, int voterCount)
     return ForkPoint.newBuilder()
         .setVersion(replica.getVersion())
         .setDigest(replica.getDigest())
+        .setVolumeSizeBytes(replica.getVolumeSizeBytes())
         .build();
   }
 }

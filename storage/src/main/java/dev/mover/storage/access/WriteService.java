@@ -5,6 +5,7 @@ import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.Payload;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.WriteRequest;
@@ -163,13 +164,20 @@ public final class WriteService {
         || isEvicted) {
       return Optional.of(AccessResponses.fromVerdict(verdict, record));
     }
-    if (verdict.equals(new Admission.Refused(AccessResponse.Status.INVALID))
-        && Admission.isForbiddenInSnapshot(record, request)) {
+    if (verdict.equals(new Admission.Refused(AccessResponse.Status.INVALID))) {
       return Optional.of(
           AccessResponses.create(
               AccessResponse.Status.INVALID,
               record,
-              record.getAttributes().getName() + " is a read-only copy; write to a copy of it"));
+              Admission.findViolation(record, request).orElse("the operation is unknown")));
+    }
+    if (request.getOperation() == WriteRequest.Operation.RESIZE) {
+      if (group.getStatus().featureLevel() < FeatureLevel.RELEASE_0_4) {
+        return Optional.of(createRetry(record, "a member of the namespace is not upgraded"));
+      }
+      if (!diskSpace.getGroupSpace().acceptsContent()) {
+        return Optional.of(createSpaceRetry(record));
+      }
     }
     if (request.getCredential().getExpiresAtMillis() < nowMillis) {
       return Optional.of(

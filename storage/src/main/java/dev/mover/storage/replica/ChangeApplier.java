@@ -70,8 +70,10 @@ final class ChangeApplier {
    */
   boolean shouldApplyInline(List<Change> changes) {
     long byteCount = 0;
+    long volumeSizeBytes = 0;
     for (Change change : changes) {
       byteCount += change.getPayloadsCount() > 0 ? MAX_INLINE_BYTES : change.getSerializedSize();
+      volumeSizeBytes = Math.max(volumeSizeBytes, change.getAttributes().getVolumeSizeBytes());
     }
     CopyStore store = files.findOpenStore();
     boolean canApplyInline =
@@ -79,7 +81,8 @@ final class ChangeApplier {
             && !store.needsSyncToApply()
             // A volume only takes references to the chunks, or copies short runs.
             && (byteCount < MAX_INLINE_BYTES || files.isVolume())
-            && !applyLock.isLocked();
+            && !applyLock.isLocked()
+            && volumeSizeBytes <= store.getVolumeSizeBytes();
     return canApplyInline || pendingChanges.isHalfFull();
   }
 

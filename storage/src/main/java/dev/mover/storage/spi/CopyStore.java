@@ -21,6 +21,9 @@ public interface CopyStore extends ClientAccess, ReplicaChecks, ReplicaRepairs, 
   /** Returns the approximate number of bytes that a restore to an empty directory transfers. */
   long getSizeBytes();
 
+  /** Returns the logical size of a volume, or 0 for another kind. */
+  long getVolumeSizeBytes();
+
   /** Estimates the heap that closing the store would free, apart from unflushed changes. */
   long getHeapBytes();
 

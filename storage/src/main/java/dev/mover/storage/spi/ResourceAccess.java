@@ -1,6 +1,7 @@
 package dev.mover.storage.spi;
 
 import com.google.protobuf.ByteString;
+import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.WriterFence;
 import dev.mover.runtime.time.Deadline;
 import java.io.IOException;
@@ -69,10 +70,10 @@ public interface ResourceAccess {
       String resourceId, WriterFence fence, ByteString body, Deadline deadline) throws IOException;
 
   /**
-   * Returns the current fence, and is refused like {@link #read}. Only storage before version 0.3.0
-   * serves {@code smallRead} for it.
+   * Returns the current record, and is refused like {@link #read}. Only storage before version
+   * 0.3.0 serves {@code smallRead} for it.
    */
-  WriterFence readFence(
+  CopyRecord readRecord(
       String resourceId, long attachment, RequestBody smallRead, Deadline deadline)
       throws IOException;
 }

@@ -207,7 +207,11 @@ public final class RestoreService {
         }
         replica.flush();
         synchronized (this) {
-          progress.clearFailure().setVersion(state.version()).setDigest(state.digest().toBytes());
+          progress
+              .clearFailure()
+              .setVersion(state.version())
+              .setDigest(state.digest().toBytes())
+              .setVolumeSizeBytes(handle.getStore().getVolumeSizeBytes());
         }
         return true;
       } catch (ReplicaUnavailableException e) {

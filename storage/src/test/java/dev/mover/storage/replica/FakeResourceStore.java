@@ -155,6 +155,11 @@ public final class FakeResourceStore implements ResourceStore {
     }
 
     @Override
+    public long getVolumeSizeBytes() {
+      return 0;
+    }
+
+    @Override
     public long getSizeBytes() {
       return sizeBytes;
     }

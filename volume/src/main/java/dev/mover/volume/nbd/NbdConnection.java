@@ -111,34 +111,37 @@ final class NbdConnection implements NbdHandshake.ExportOpener {
   }
 
   @Override
-  public void checkExport(NbdExport export) throws IOException {
+  public long checkExport(NbdExport export) throws IOException {
     Duration remaining = Duration.ofNanos(handshakeDeadline.getRemainingNanos());
     handshakeDeadline = Deadline.NONE;
     try {
-      var _ = VolumeReader.readFence(access, export, Deadline.after(access.getHoldTimeout()));
+      return VolumeReader.readRecord(access, export, Deadline.after(access.getHoldTimeout()))
+          .getSpec()
+          .getVolumeSizeBytes();
     } finally {
       handshakeDeadline = Deadline.after(remaining);
     }
   }
 
   @Override
-  public void openExport(NbdExport export) throws IOException {
+  public long openExport(NbdExport export) throws IOException {
     shares.addConnection(export);
     if (export.readOnly()) {
       try {
-        checkExport(export);
+        long sizeBytes = checkExport(export);
+        openedExport = export;
+        return sizeBytes;
       } catch (IOException | RuntimeException e) {
         shares.removeConnection(export);
         throw e;
       }
-      openedExport = export;
-      return;
     }
     Duration remaining = Duration.ofNanos(handshakeDeadline.getRemainingNanos());
     openedExport = export;
     try (Closeable _ = transport.probeClient()) {
       writer = sessions.joinSession(export, barrier, transport::checkConnected);
       barrier.setDispatchedPosition(transport.getConsumedPosition());
+      return writer.sizeBytes();
     } catch (IOException e) {
       handshakeDeadline = Deadline.after(remaining);
       closeExport();

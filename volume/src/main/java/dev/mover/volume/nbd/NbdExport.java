@@ -6,4 +6,4 @@ package dev.mover.volume.nbd;
  * @param attachment the attachment that must be current; a read-only export may pass 0 for any
  * @param readOnly the export refuses writes, and connecting to it fences no writer
  */
-public record NbdExport(String resourceId, long attachment, long sizeBytes, boolean readOnly) {}
+public record NbdExport(String resourceId, long attachment, boolean readOnly) {}

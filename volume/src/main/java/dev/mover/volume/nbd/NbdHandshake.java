@@ -57,11 +57,11 @@ final class NbdHandshake {
 
   /** Both methods throw if the export is stale or its volume is closed. */
   interface ExportOpener {
-    /** Changes nothing. */
-    void checkExport(NbdExport export) throws IOException;
+    /** Changes nothing, and returns the size that the volume's namespace records. */
+    long checkExport(NbdExport export) throws IOException;
 
-    /** Prepares an export for I/O before the client learns that the handshake has succeeded. */
-    void openExport(NbdExport export) throws IOException;
+    /** Also prepares for I/O, before the client learns that the handshake has succeeded. */
+    long openExport(NbdExport export) throws IOException;
   }
 
   private static final class OptionException extends Exception {
@@ -198,7 +198,7 @@ final class NbdHandshake {
 
   private Negotiation serveExportName(String name) throws IOException, OptionException {
     Negotiation negotiation = resolveExport(name, OPT_EXPORT_NAME);
-    output.writeLong(negotiation.export().sizeBytes());
+    output.writeLong(negotiation.sizeBytes());
     output.writeShort(getTransmissionFlags(negotiation.export()));
     output.write(new byte[omitPadding ? 0 : EXPORT_NAME_PADDING_BYTES]);
     return negotiation;
@@ -213,7 +213,7 @@ final class NbdHandshake {
     Negotiation negotiation = resolveExport(name, option);
     NbdExport export = negotiation.export();
     ByteBuffer exportInfo = ByteBuffer.allocate(12).putShort(INFO_EXPORT);
-    exportInfo.putLong(export.sizeBytes()).putShort(getTransmissionFlags(export));
+    exportInfo.putLong(negotiation.sizeBytes()).putShort(getTransmissionFlags(export));
     sendReply(option, REP_INFO, exportInfo.array());
     ByteBuffer blockSizes = ByteBuffer.allocate(14).putShort(INFO_BLOCK_SIZE);
     blockSizes.putInt(1).putInt(PREFERRED_BLOCK_BYTES).putInt(MAX_PAYLOAD_BYTES);
@@ -257,12 +257,9 @@ final class NbdHandshake {
                       refuseExport(
                           RefusalReason.UNAUTHENTICATED,
                           "the export name is invalid, expired or revoked; attach the volume again"));
-      if (option == OPT_INFO) {
-        opener.checkExport(export);
-      } else {
-        opener.openExport(export);
-      }
-      return new Negotiation(name, export, structuredReplies, name.equals(contextExportName));
+      long sizeBytes = option == OPT_INFO ? opener.checkExport(export) : opener.openExport(export);
+      return new Negotiation(
+          name, export, sizeBytes, structuredReplies, name.equals(contextExportName));
     } catch (IOException e) {
       throw refuseExport(RefusalReason.OPEN_FAILED, "cannot open the volume: " + e.getMessage());
     }

@@ -71,8 +71,7 @@ record NbdRequest(int flags, int command, long cookie, long offset, long length)
     if (isModification() && negotiation.export().readOnly()) {
       return EPERM;
     }
-    boolean inRange =
-        new VolumeGeometry(negotiation.export().sizeBytes()).containsRange(offset, length);
+    boolean inRange = new VolumeGeometry(negotiation.sizeBytes()).containsRange(offset, length);
     return switch (command) {
       case CMD_FLUSH -> 0;
       case CMD_READ -> inRange && length <= MAX_PAYLOAD_BYTES ? 0 : EINVAL;

@@ -26,7 +26,7 @@ final class SessionRegistry {
   }
 
   /** What a connection needs in order to write. */
-  record Writer(WriteBatcher batcher, ConnectionOrder.Member member) {}
+  record Writer(WriteBatcher batcher, ConnectionOrder.Member member, long sizeBytes) {}
 
   private final ResourceAccess access;
   private final ConcurrentMap<NbdExport, Attachment> attachments = new ConcurrentHashMap<>();
@@ -58,12 +58,16 @@ final class SessionRegistry {
       if (batcher != null && !batcher.getSession().hasEnded()) {
         attachment.connections.forEach(WriteBarrier::awaitDeliveredWrites);
         if (batcher.getSession().isCurrent(deadline)) {
-          return new Writer(batcher, attachment.order.addMember());
+          return new Writer(
+              batcher, attachment.order.addMember(), batcher.getSession().getSizeBytes());
         }
       }
       attachment.batcher = new WriteBatcher(WriteSession.open(access, export, deadline, client));
       attachment.order = new ConnectionOrder();
-      return new Writer(attachment.batcher, attachment.order.addMember());
+      return new Writer(
+          attachment.batcher,
+          attachment.order.addMember(),
+          attachment.batcher.getSession().getSizeBytes());
     } finally {
       attachment.joinLock.unlock();
     }

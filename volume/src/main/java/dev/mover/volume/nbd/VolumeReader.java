@@ -2,7 +2,7 @@ package dev.mover.volume.nbd;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
-import dev.mover.protocol.WriterFence;
+import dev.mover.protocol.CopyRecord;
 import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.AccessException;
 import dev.mover.storage.spi.ResourceAccess;
@@ -60,13 +60,13 @@ final class VolumeReader {
   /** Throws if a read would be refused, because the export is stale or its volume is closed. */
   void checkCurrent(Deadline deadline) throws IOException {
     awaitSession(deadline);
-    var _ = readFence(access, export, deadline);
+    var _ = readRecord(access, export, deadline);
   }
 
-  /** Returns the volume's fence, or throws if {@code export} is stale or the volume is closed. */
-  static WriterFence readFence(ResourceAccess access, NbdExport export, Deadline deadline)
+  /** Returns the volume's record, or throws if {@code export} is stale or the volume is closed. */
+  static CopyRecord readRecord(ResourceAccess access, NbdExport export, Deadline deadline)
       throws IOException {
-    return access.readFence(
+    return access.readRecord(
         export.resourceId(),
         export.attachment(),
         new BlockRead(BlockRead.Type.EXTENTS, 0, 1)::writeTo,

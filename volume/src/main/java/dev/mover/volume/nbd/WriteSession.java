@@ -1,6 +1,7 @@
 package dev.mover.volume.nbd;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.WriterFence;
 import dev.mover.protocol.routing.FailureReason;
 import dev.mover.runtime.time.Deadline;
@@ -45,6 +46,8 @@ final class WriteSession {
   /** Whether the latest batch, ignoring successful trims, was refused for lack of space. */
   private volatile boolean isOutOfSpace;
 
+  private volatile long sizeBytes;
+
   private WriteSession(ResourceAccess access, NbdExport export, WriterFence fence) {
     this.access = access;
     this.export = export;
@@ -60,14 +63,16 @@ final class WriteSession {
       ResourceAccess access, NbdExport export, Deadline deadline, ClientCheck client)
       throws IOException {
     while (true) {
+      CopyRecord record = VolumeReader.readRecord(access, export, deadline);
       WriterFence expected =
-          VolumeReader.readFence(access, export, deadline).toBuilder()
-              .setAttachment(export.attachment())
-              .build();
+          record.getAttributes().getFence().toBuilder().setAttachment(export.attachment()).build();
       client.checkConnected();
       try {
-        return new WriteSession(
-            access, export, access.openSession(export.resourceId(), expected, deadline));
+        WriteSession session =
+            new WriteSession(
+                access, export, access.openSession(export.resourceId(), expected, deadline));
+        session.sizeBytes = record.getSpec().getVolumeSizeBytes();
+        return session;
       } catch (AccessException e) {
         if (deadline.isExpired()
             || (e.getReason() != FailureReason.FENCED && !isOutcomeUnknown(e))) {
@@ -75,6 +80,11 @@ final class WriteSession {
         }
       }
     }
+  }
+
+  /** Returns the volume's size as of {@link #open} or the latest {@link #isCurrent}. */
+  long getSizeBytes() {
+    return sizeBytes;
   }
 
   boolean hasEnded() {
@@ -85,7 +95,9 @@ final class WriteSession {
   boolean isCurrent(Deadline deadline) throws IOException {
     try {
       long earlierSession = awaitFence(deadline).getSession();
-      long storedSession = VolumeReader.readFence(access, export, deadline).getSession();
+      CopyRecord record = VolumeReader.readRecord(access, export, deadline);
+      sizeBytes = record.getSpec().getVolumeSizeBytes();
+      long storedSession = record.getAttributes().getFence().getSession();
       // A renewal may overlap the read.
       if (storedSession < earlierSession || storedSession > awaitFence(deadline).getSession()) {
         ended = true;

@@ -85,6 +85,12 @@ final class DirtyMarker {
     }
   }
 
+  /** Runs before the change with {@code version} grows the files. */
+  synchronized void recordResize(long version) throws IOException {
+    createIfAbsent();
+    modifiedVersion = Math.max(modifiedVersion, version);
+  }
+
   /** Runs before any part of the changes that {@code intents} describe is written to the files. */
   synchronized void recordModifications(List<Intent> intents) throws IOException {
     createIfAbsent();

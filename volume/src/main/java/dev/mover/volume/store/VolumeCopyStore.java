@@ -9,6 +9,7 @@ import com.google.common.collect.TreeRangeSet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import dev.mover.protocol.Change;
+import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.file.FileTree;
 import dev.mover.runtime.file.FullDisk;
@@ -16,6 +17,7 @@ import dev.mover.runtime.file.PageCache;
 import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CopyStore;
 import dev.mover.storage.spi.CorruptCopyException;
+import dev.mover.storage.spi.FlushException;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.ProgressListener;
@@ -27,6 +29,7 @@ import dev.mover.storage.spi.WriteBackGate;
 import dev.mover.storage.spi.WriteBuffer;
 import dev.mover.storage.spi.WriteDecision;
 import dev.mover.volume.BlockRead;
+import dev.mover.volume.VolumeGeometry;
 import dev.mover.volume.file.SparseFile;
 import java.io.IOException;
 import java.io.InputStream;
@@ -118,6 +121,11 @@ final class VolumeCopyStore implements CopyStore, WriteBuffer {
   }
 
   @Override
+  public long getVolumeSizeBytes() {
+    return files.getGeometry().sizeBytes();
+  }
+
+  @Override
   public long getHeapBytes() {
     return files.getHeapBytes();
   }
@@ -128,6 +136,10 @@ final class VolumeCopyStore implements CopyStore, WriteBuffer {
     long expectedVersion = replica.getState().version() + 1;
     Preconditions.checkArgument(
         version == expectedVersion, "change has version %s, expected %s", version, expectedVersion);
+    long sizeBytes = change.getAttributes().getVolumeSizeBytes();
+    if (sizeBytes > getVolumeSizeBytes()) {
+      growFiles(version, new VolumeGeometry(sizeBytes));
+    }
     if (change.getBody().isEmpty()) {
       replica.applyChange(version, null);
       return;
@@ -139,6 +151,27 @@ final class VolumeCopyStore implements CopyStore, WriteBuffer {
     }
     replica.applyChange(version, parsed);
     writeBack.recordChange(parsed);
+  }
+
+  /**
+   * The state file gets the new size before any change can write beyond the old one. Its size may
+   * thus be that of a later version, which only adds zeros.
+   */
+  private void growFiles(long version, VolumeGeometry geometry) throws IOException {
+    flushLock.lock();
+    try {
+      dirtyMarker.recordResize(version);
+      files.openForWriting().resizeFiles(geometry);
+      Failpoints.reach("volume.resize.filesGrown");
+      VolumeState flushed = flushedState;
+      if (flushed != null) {
+        writeStateFile(flushed);
+      }
+    } catch (IOException e) {
+      throw new FlushException(e);
+    } finally {
+      flushLock.unlock();
+    }
   }
 
   /** Redo replaces a directory that has neither a state file nor a marker, whatever it holds. */
@@ -165,16 +198,7 @@ final class VolumeCopyStore implements CopyStore, WriteBuffer {
         return;
       }
       writeBack.writeAll();
-      Path directory = files.getDirectory();
-      Path nextFile = directory.resolve(VolumeState.NEXT_FILE_NAME);
-      try (SparseFile output = SparseFile.open(nextFile, SparseFile.Mode.CREATE)) {
-        output.write(0, ByteString.copyFrom(state.toBytes(files.getGeometry())));
-      }
-      syncFiles(
-          flushedState == null
-              ? List.of(nextFile, directory, DurableFiles.getParent(directory))
-              : List.of(nextFile));
-      DurableFiles.rename(nextFile, directory.resolve(VolumeState.FILE_NAME));
+      writeStateFile(state);
       flushedState = state;
     } finally {
       flushLock.unlock();
@@ -260,7 +284,7 @@ final class VolumeCopyStore implements CopyStore, WriteBuffer {
       PageCache.reloadFile(files.getDirectory().resolve(VolumeState.FILE_NAME));
     }
     verifyStateFile();
-    try (VolumeFiles reopened = files.reopenReadOnly()) {
+    try (VolumeFiles reopened = reopenFiles()) {
       if (!hasWritableFiles()) {
         reopened.enableReplacedDataCheck();
       }
@@ -436,8 +460,11 @@ final class VolumeCopyStore implements CopyStore, WriteBuffer {
       if (version > appliedVersion && !change.getBody().isEmpty()) {
         loggedVersions.add(version);
         for (ChunkRun run : parseChange(change.getBody()).getRunsList()) {
-          tornChunks.add(ChunkRange.ofRun(run).toRange());
-          expectations.add(guard.createExpectation(version, run, Map.of()));
+          // A run beyond the files follows a resize that was never applied.
+          if (ChunkRange.ofRun(run).end() <= files.getGeometry().getChunkCount()) {
+            tornChunks.add(ChunkRange.ofRun(run).toRange());
+            expectations.add(guard.createExpectation(version, run, Map.of()));
+          }
         }
       }
     }
@@ -465,6 +492,30 @@ final class VolumeCopyStore implements CopyStore, WriteBuffer {
     if (!sumsVerified) {
       new ReplicaVerifier(replica, files).verifySums();
       sumsVerified = true;
+    }
+  }
+
+  /** Syncs the files first. The caller holds {@link #flushLock}. */
+  private void writeStateFile(VolumeState state) throws IOException {
+    Path directory = files.getDirectory();
+    Path nextFile = directory.resolve(VolumeState.NEXT_FILE_NAME);
+    try (SparseFile output = SparseFile.open(nextFile, SparseFile.Mode.CREATE)) {
+      output.write(0, ByteString.copyFrom(state.toBytes(files.getGeometry())));
+    }
+    syncFiles(
+        flushedState == null
+            ? List.of(nextFile, directory, DurableFiles.getParent(directory))
+            : List.of(nextFile));
+    DurableFiles.rename(nextFile, directory.resolve(VolumeState.FILE_NAME));
+  }
+
+  /** A resize changes the files and their geometry under {@link #flushLock}. */
+  private VolumeFiles reopenFiles() throws IOException {
+    flushLock.lock();
+    try {
+      return files.reopenReadOnly();
+    } finally {
+      flushLock.unlock();
     }
   }
 

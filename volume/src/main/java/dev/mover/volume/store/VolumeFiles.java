@@ -29,6 +29,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +49,6 @@ final class VolumeFiles implements Closeable {
   private static final int MIN_SKIPPED_CHUNKS = 16;
 
   private final Path directory;
-  private final VolumeGeometry geometry;
   private final ChunkHasher hasher;
   private final List<SparseFile> openFiles = new ArrayList<>();
   private final SparseFile data;
@@ -56,6 +56,7 @@ final class VolumeFiles implements Closeable {
   private final SparseFile hashes;
   private final SparseFile sums;
   private final PendingChanges pending;
+  private final AtomicReference<VolumeGeometry> geometry;
   private final SumFingerprints fingerprints;
   private final boolean isReadOnly;
   private volatile @Nullable VolumeFiles writableFiles;
@@ -81,22 +82,21 @@ final class VolumeFiles implements Closeable {
       @Nullable VolumeFiles original)
       throws IOException {
     this.directory = directory;
-    this.geometry = geometry;
+    this.geometry = original != null ? original.geometry : new AtomicReference<>(geometry);
     this.hasher = hasher;
     isReadOnly = mode == SparseFile.Mode.READ_ONLY;
-    long dataBytes = geometry.getChunkCount() * CHUNK_BYTES;
-    long groupCount = geometry.getGroupCount();
+    boolean isFirstOpen = original == null;
     try {
-      data = openFile(DATA_FILE, mode, dataBytes);
+      data = openFile(DATA_FILE, mode, isFirstOpen);
       dataFile =
           new DataFile(
               data,
               openFile(
                   DATA_FILE,
                   isReadOnly ? SparseFile.Mode.DIRECT_READ_ONLY : SparseFile.Mode.DIRECT,
-                  dataBytes));
-      hashes = openFile(HASH_FILE, mode, groupCount * PAGE_BYTES);
-      sums = openFile(SUM_FILE, mode, Math.ceilDiv(groupCount, SUMS_PER_PAGE) * PAGE_BYTES);
+                  isFirstOpen));
+      hashes = openFile(HASH_FILE, mode, isFirstOpen);
+      sums = openFile(SUM_FILE, mode, isFirstOpen);
     } catch (IOException e) {
       openFiles.forEach(SparseFile::close);
       throw e;
@@ -119,7 +119,15 @@ final class VolumeFiles implements Closeable {
   }
 
   VolumeGeometry getGeometry() {
-    return geometry;
+    return Objects.requireNonNull(geometry.get());
+  }
+
+  /** Sets the sizes of the files, without a sync. A part that is cut off must be empty. */
+  void resizeFiles(VolumeGeometry next) throws IOException {
+    data.setSizeBytes(getFileBytes(DATA_FILE, next));
+    hashes.setSizeBytes(getFileBytes(HASH_FILE, next));
+    sums.setSizeBytes(getFileBytes(SUM_FILE, next));
+    geometry.set(next);
   }
 
   ChunkHasher getHasher() {
@@ -132,14 +140,14 @@ final class VolumeFiles implements Closeable {
   }
 
   VolumeFiles reopenReadOnly(Path newDirectory) throws IOException {
-    return new VolumeFiles(newDirectory, geometry, hasher, SparseFile.Mode.READ_ONLY, this);
+    return new VolumeFiles(newDirectory, getGeometry(), hasher, SparseFile.Mode.READ_ONLY, this);
   }
 
   /** Returns these files, or, if they are read-only, the same ones opened for writing. */
   synchronized VolumeFiles openForWriting() throws IOException {
     if (isReadOnly && writableFiles == null) {
       writableFiles =
-          new VolumeFiles(directory, geometry, hasher, SparseFile.Mode.READ_WRITE, this);
+          new VolumeFiles(directory, getGeometry(), hasher, SparseFile.Mode.READ_WRITE, this);
     }
     return Objects.requireNonNullElse(writableFiles, this);
   }
@@ -158,7 +166,7 @@ final class VolumeFiles implements Closeable {
 
   /** Reads a group whose hashes may not match its sum. Nothing is verified. */
   ChunkContent readUnverifiedGroup(int group) throws IOException {
-    ChunkRange range = ChunkRange.ofGroup(group, geometry);
+    ChunkRange range = ChunkRange.ofGroup(group, getGeometry());
     return new ChunkContent(
         range, readUnverifiedPage(group, pending.copyGroup(group)), readData(range, Caching.BULK));
   }
@@ -213,7 +221,7 @@ final class VolumeFiles implements Closeable {
       byte[] page = readHashPage(group);
       return ChunkHashes.countAllocated(page) == GROUP_CHUNKS
           && Arrays.equals(
-              page, dataFile.computeHashes(ChunkRange.ofGroup(group, geometry), hasher));
+              page, dataFile.computeHashes(ChunkRange.ofGroup(group, getGeometry()), hasher));
     } catch (CorruptCopyException | EOFException _) {
       return false;
     }
@@ -244,17 +252,17 @@ final class VolumeFiles implements Closeable {
     if (!Digest.fromHashes(page).equals(expectedSum)) {
       throw new CorruptCopyException(
           "%s: the hashes of %s do not match their sum"
-              .formatted(directory, ChunkRange.ofGroup(group, geometry)));
+              .formatted(directory, ChunkRange.ofGroup(group, getGeometry())));
     }
     if (expectedSum.equals(Digest.EMPTY) && isKnownNonZero(group)) {
       throw new CorruptCopyException(
           "%s: the hashes and the sum of %s are missing"
-              .formatted(directory, ChunkRange.ofGroup(group, geometry)));
+              .formatted(directory, ChunkRange.ofGroup(group, getGeometry())));
     }
     if (!fingerprints.matchesSum(group, sum)) {
       throw new CorruptCopyException(
           "%s: the hashes and the sum of %s are outdated"
-              .formatted(directory, ChunkRange.ofGroup(group, geometry)));
+              .formatted(directory, ChunkRange.ofGroup(group, getGeometry())));
     }
     return page;
   }
@@ -315,7 +323,7 @@ final class VolumeFiles implements Closeable {
     byte[] page = readSumPage(pageIndex);
     int firstGroup = pageIndex * SUMS_PER_PAGE;
     for (int index = 0;
-        index < Math.min(SUMS_PER_PAGE, geometry.getGroupCount() - firstGroup);
+        index < Math.min(SUMS_PER_PAGE, getGeometry().getGroupCount() - firstGroup);
         index++) {
       if (ChunkHashes.differsAt(page, otherPage, index)) {
         groups.set(firstGroup + index);
@@ -327,7 +335,7 @@ final class VolumeFiles implements Closeable {
   int findNextGroup(int group) throws IOException {
     long nextWithHashes = hashes.findData((long) group * PAGE_BYTES) / PAGE_BYTES;
     long nextWithSum = sums.findData((long) group * HASH_BYTES) / HASH_BYTES;
-    int next = (int) Math.min(Math.min(nextWithHashes, nextWithSum), geometry.getGroupCount());
+    int next = (int) Math.min(Math.min(nextWithHashes, nextWithSum), getGeometry().getGroupCount());
     synchronized (nonZeroGroups) {
       int nextKnown = nonZeroGroups.nextSetBit(group);
       return nextKnown < 0 ? next : Math.min(next, nextKnown);
@@ -386,7 +394,7 @@ final class VolumeFiles implements Closeable {
     for (int group : pending.listGroups(ChunkRange.ALL).stream().toArray()) {
       PendingGroup changes = pending.copyGroup(group);
       if (changes != null) {
-        ChunkRange range = ChunkRange.ofGroup(group, geometry);
+        ChunkRange range = ChunkRange.ofGroup(group, getGeometry());
         range
             .selectChunks(index -> changes.findChunk(range.start() + index) != null)
             .forEach(run -> chunks.add(run.toRange()));
@@ -404,13 +412,13 @@ final class VolumeFiles implements Closeable {
   private Optional<List<ChunkRange>> listStoredRanges(int maxRangeCount) throws IOException {
     List<ChunkRange> ranges = new ArrayList<>();
     for (long start = data.findData(0) / CHUNK_BYTES;
-        start < geometry.getChunkCount();
+        start < getGeometry().getChunkCount();
         start = data.findData(ranges.getLast().end() * CHUNK_BYTES) / CHUNK_BYTES) {
       // The search for a distant hole would lock the file against writes for long.
       long probeOffset = (start + MIN_SKIPPED_CHUNKS) * CHUNK_BYTES;
       long end =
           data.findData(probeOffset) == probeOffset
-              ? ChunkRange.ofGroup((int) (start / GROUP_CHUNKS), geometry).end()
+              ? ChunkRange.ofGroup((int) (start / GROUP_CHUNKS), getGeometry()).end()
               : Math.max(start + 1, Math.ceilDiv(data.findHole(start * CHUNK_BYTES), CHUNK_BYTES));
       boolean isAdjacent = !ranges.isEmpty() && ranges.getLast().end() == start;
       ranges.add(new ChunkRange(isAdjacent ? ranges.removeLast().start() : start, end));
@@ -554,7 +562,7 @@ final class VolumeFiles implements Closeable {
   void recomputeHashes() throws IOException {
     hashes.clearRange(0, hashes.getSizeBytes());
     sums.clearRange(0, sums.getSizeBytes());
-    setNonZero(0, geometry.getGroupCount(), false);
+    setNonZero(0, getGeometry().getGroupCount(), false);
     BulkTasks.runAll(findOccupiedGroups().stream().iterator(), this::recomputeGroupHashes);
   }
 
@@ -631,7 +639,7 @@ final class VolumeFiles implements Closeable {
   }
 
   private void recomputeGroupHashes(int group) throws IOException {
-    ChunkRange range = ChunkRange.ofGroup(group, geometry);
+    ChunkRange range = ChunkRange.ofGroup(group, getGeometry());
     for (ChunkRun run :
         ChunkContent.ofData(hasher, range.start(), readData(range, Caching.BULK)).toRuns()) {
       if (run.getData().isEmpty()) {
@@ -643,8 +651,9 @@ final class VolumeFiles implements Closeable {
     recomputeSum(group);
   }
 
-  private SparseFile openFile(String name, SparseFile.Mode mode, long expectedBytes)
+  private SparseFile openFile(String name, SparseFile.Mode mode, boolean isFirstOpen)
       throws IOException {
+    long expectedBytes = getFileBytes(name, getGeometry());
     SparseFile file;
     try {
       file = SparseFile.open(directory.resolve(name), mode);
@@ -658,11 +667,28 @@ final class VolumeFiles implements Closeable {
     file.disableReadahead();
     if (mode == SparseFile.Mode.CREATE) {
       file.setSizeBytes(expectedBytes);
-    } else if (file.getSizeBytes() != expectedBytes) {
+    } else if (file.getSizeBytes() != expectedBytes
+        && !(isFirstOpen && isPartlyGrown(file, expectedBytes))) {
       throw new CorruptCopyException(
           "%s has %d bytes, expected %d".formatted(file, file.getSizeBytes(), expectedBytes));
     }
     return file;
+  }
+
+  /** A crash between {@link #resizeFiles} and the state file leaves a hole, which redo adopts. */
+  private boolean isPartlyGrown(SparseFile file, long expectedBytes) throws IOException {
+    return file.getSizeBytes() > expectedBytes
+        && file.findData(expectedBytes) == SparseFile.NO_DATA
+        && DirtyMarker.isPresent(directory);
+  }
+
+  private static long getFileBytes(String name, VolumeGeometry geometry) {
+    long groupCount = geometry.getGroupCount();
+    return switch (name) {
+      case HASH_FILE -> groupCount * PAGE_BYTES;
+      case SUM_FILE -> Math.ceilDiv(groupCount, SUMS_PER_PAGE) * PAGE_BYTES;
+      default -> geometry.getChunkCount() * CHUNK_BYTES;
+    };
   }
 
   static byte[] readBytes(SparseFile file, long offset, int length) throws IOException {

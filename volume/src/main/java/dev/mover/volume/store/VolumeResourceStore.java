@@ -64,14 +64,14 @@ public final class VolumeResourceStore implements ResourceStore {
 
   @Override
   public Optional<CopyStore> open(Path directory, ResourceSpec spec) throws IOException {
-    VolumeGeometry geometry = new VolumeGeometry(spec.getVolumeSizeBytes());
+    VolumeGeometry geometry = readGeometry(directory, spec);
     Optional<VolumeState> state = VolumeState.readFile(directory, geometry);
     if (state.isEmpty()) {
       return Optional.empty();
     }
     // A crash may have followed the last step of a restore.
     UndoLog.deleteLog(directory);
-    VolumeFiles files = openFiles(directory, spec, SparseFile.Mode.READ_WRITE);
+    VolumeFiles files = openFiles(directory, spec, geometry, SparseFile.Mode.READ_WRITE);
     return Optional.of(
         new VolumeCopyStore(new VolumeReplica(files, state.get(), trackerCapacity), state.get()));
   }
@@ -88,9 +88,10 @@ public final class VolumeResourceStore implements ResourceStore {
   @Override
   public UnsyncedReplica writeReplica(Path directory, ResourceSpec spec, SnapshotSource source)
       throws IOException {
-    try (VolumeFiles files = createFiles(directory, spec)) {
+    try (VolumeFiles files = createFiles(directory, spec, getGeometry(spec))) {
       VolumeState state =
-          new VolumeRestore(files, source, new UndoLog(files, _ -> {})).copyFromSource();
+          new VolumeRestore(files, getGeometry(spec), source, new UndoLog(files, _ -> {}))
+              .copyFromSource();
       new ReplicaVerifier(new VolumeReplica(files, state, trackerCapacity), files).verifySums();
       Path stateFile =
           Files.write(directory.resolve(VolumeState.FILE_NAME), state.toBytes(files.getGeometry()));
@@ -127,13 +128,20 @@ public final class VolumeResourceStore implements ResourceStore {
       return;
     }
     Optional<VolumeState> state =
-        VolumeState.readFile(undoDirectory, new VolumeGeometry(spec.getVolumeSizeBytes()));
+        VolumeState.readFile(undoDirectory, readGeometry(undoDirectory, spec));
     if (state.isEmpty() || state.get().version() < minimumVersion) {
       return;
     }
-    try (VolumeFiles files = openFiles(directory, spec, SparseFile.Mode.READ_WRITE)) {
+    VolumeGeometry previous = readGeometry(undoDirectory, spec);
+    long dataBytes = Files.size(directory.resolve(VolumeFiles.DATA_FILE));
+    try (VolumeFiles files =
+        dataBytes == previous.getChunkCount() * VolumeGeometry.CHUNK_BYTES
+            ? openFiles(directory, spec, previous, SparseFile.Mode.READ_WRITE)
+            : createFiles(directory, spec, coverDataFile(directory, previous))) {
       UndoLog undoLog = new UndoLog(files, _ -> {});
       undoLog.revertChunks();
+      files.resizeFiles(previous);
+      files.syncFiles(List.of());
       // The files of a dirty replica match a digest only after redo.
       if (!DirtyMarker.isPresent(directory)) {
         new ReplicaVerifier(new VolumeReplica(files, state.get(), trackerCapacity), files)
@@ -155,14 +163,15 @@ public final class VolumeResourceStore implements ResourceStore {
     }
     Files.deleteIfExists(directory.resolve(DirtyMarker.FILE_NAME));
     Files.deleteIfExists(directory.resolve(OverwrittenChunks.FILE_NAME));
-    VolumeFiles files = createFiles(directory, spec);
+    VolumeFiles files = createFiles(directory, spec, coverDataFile(directory, getGeometry(spec)));
     try {
       if (!trustHashes) {
         PageCache.evictFile(directory.resolve(VolumeFiles.DATA_FILE));
         files.recomputeHashes();
       }
       VolumeState state =
-          new VolumeRestore(files, source, new UndoLog(files, spaceCheck)).copyFromSource();
+          new VolumeRestore(files, getGeometry(spec), source, new UndoLog(files, spaceCheck))
+              .copyFromSource();
       Failpoints.reach("volume.restore.chunksReceived");
       VolumeCopyStore store =
           new VolumeCopyStore(new VolumeReplica(files, state, trackerCapacity), null);
@@ -198,8 +207,7 @@ public final class VolumeResourceStore implements ResourceStore {
     if (!isCorrupt && !DirtyMarker.isPresent(directory)) {
       return;
     }
-    Optional<VolumeState> state =
-        VolumeState.readFile(directory, new VolumeGeometry(spec.getVolumeSizeBytes()));
+    Optional<VolumeState> state = VolumeState.readFile(directory, readGeometry(directory, spec));
     if (state.isPresent()) {
       try (VolumeFiles files = openFiles(directory, spec, SparseFile.Mode.READ_ONLY)) {
         new SavedImages(directory, target)
@@ -217,12 +225,13 @@ public final class VolumeResourceStore implements ResourceStore {
   public void rebaseReplica(Path damagedDirectory, Path baseDirectory, ResourceSpec spec)
       throws IOException {
     VolumeState state =
-        VolumeState.readFile(damagedDirectory, new VolumeGeometry(spec.getVolumeSizeBytes()))
+        VolumeState.readFile(damagedDirectory, readGeometry(damagedDirectory, spec))
             .orElseThrow(() -> new CorruptCopyException(damagedDirectory + " has no state file"));
     try (VolumeFiles damaged = openFiles(damagedDirectory, spec, SparseFile.Mode.READ_ONLY)) {
       VolumeFiles base = openFiles(baseDirectory, spec, SparseFile.Mode.READ_WRITE);
       try (VolumeCopyStore store =
           new VolumeCopyStore(new VolumeReplica(base, state, trackerCapacity), null)) {
+        base.resizeFiles(damaged.getGeometry());
         new VolumeRebase(damaged, base).addLaterWrites();
         store.flush();
         store.verify(true);
@@ -234,7 +243,8 @@ public final class VolumeResourceStore implements ResourceStore {
   public void readStoredPiece(
       Path directory, ResourceSpec spec, ByteString request, OutputStream response)
       throws IOException {
-    try (VolumeFiles files = openFiles(directory, spec, SparseFile.Mode.READ_ONLY)) {
+    VolumeGeometry stored = coverDataFile(directory, getGeometry(spec));
+    try (VolumeFiles files = openFiles(directory, spec, stored, SparseFile.Mode.READ_ONLY)) {
       for (ChunkRange range :
           ChunkRange.decodeAll(SnapshotRequest.parseFrom(request).getRanges())) {
         files.readContent(range, Caching.forBulkTransfer(range)).writeTo(response);
@@ -250,14 +260,14 @@ public final class VolumeResourceStore implements ResourceStore {
   @Override
   public DivergedReplica openDiverged(Path directory, ResourceSpec spec) {
     return new DivergedVolume(
-        directory,
-        new VolumeGeometry(spec.getVolumeSizeBytes()),
-        new ChunkHasher(spec.getVolumeHashKey()));
+        directory, getGeometry(spec), new ChunkHasher(spec.getVolumeHashKey()));
   }
 
   private CopyStore openAtFirstVersion(Path directory, ResourceSpec spec) throws IOException {
     return new VolumeCopyStore(
-        new VolumeReplica(createFiles(directory, spec), VolumeState.EMPTY, trackerCapacity), null);
+        new VolumeReplica(
+            createFiles(directory, spec, getGeometry(spec)), VolumeState.EMPTY, trackerCapacity),
+        null);
   }
 
   private boolean holdsCleanReplica(Path directory, ResourceSpec spec) throws IOException {
@@ -271,21 +281,46 @@ public final class VolumeResourceStore implements ResourceStore {
   }
 
   /** The first flush makes the entries of {@code directory} and of its files durable. */
-  private static VolumeFiles createFiles(Path directory, ResourceSpec spec) throws IOException {
+  private static VolumeFiles createFiles(Path directory, ResourceSpec spec, VolumeGeometry geometry)
+      throws IOException {
     Path parent = DurableFiles.getParent(directory);
     if (!Files.isDirectory(parent)) {
       DurableFiles.createDirectories(parent);
     }
     Files.createDirectories(directory);
-    return openFiles(directory, spec, SparseFile.Mode.CREATE);
+    return openFiles(directory, spec, geometry, SparseFile.Mode.CREATE);
   }
 
   private static VolumeFiles openFiles(Path directory, ResourceSpec spec, SparseFile.Mode mode)
       throws IOException {
-    return new VolumeFiles(
-        directory,
-        new VolumeGeometry(spec.getVolumeSizeBytes()),
-        new ChunkHasher(spec.getVolumeHashKey()),
-        mode);
+    return openFiles(directory, spec, readGeometry(directory, spec), mode);
+  }
+
+  private static VolumeFiles openFiles(
+      Path directory, ResourceSpec spec, VolumeGeometry geometry, SparseFile.Mode mode)
+      throws IOException {
+    return new VolumeFiles(directory, geometry, new ChunkHasher(spec.getVolumeHashKey()), mode);
+  }
+
+  /** A replica may be behind or ahead of the record that has {@code spec}, by a resize too. */
+  private static VolumeGeometry readGeometry(Path directory, ResourceSpec spec) throws IOException {
+    return VolumeState.readGeometry(directory).orElse(getGeometry(spec));
+  }
+
+  /** Returns a geometry that cuts off none of the data file, and is at least {@code minimum}. */
+  private static VolumeGeometry coverDataFile(Path directory, VolumeGeometry minimum)
+      throws IOException {
+    Path file = directory.resolve(VolumeFiles.DATA_FILE);
+    long fileBytes = Files.isRegularFile(file) ? Files.size(file) : 0;
+    long chunkCount =
+        Math.ceilDiv(
+            Math.min(fileBytes, VolumeGeometry.MAX_SIZE_BYTES), VolumeGeometry.CHUNK_BYTES);
+    return chunkCount > minimum.getChunkCount()
+        ? new VolumeGeometry(chunkCount * VolumeGeometry.CHUNK_BYTES)
+        : minimum;
+  }
+
+  private static VolumeGeometry getGeometry(ResourceSpec spec) {
+    return new VolumeGeometry(spec.getVolumeSizeBytes());
   }
 }

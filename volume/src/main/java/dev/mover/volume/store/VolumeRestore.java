@@ -9,6 +9,7 @@ import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.PieceWindow;
 import dev.mover.storage.spi.SnapshotSource;
 import dev.mover.storage.spi.SnapshotSource.Piece;
+import dev.mover.volume.VolumeGeometry;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -41,11 +42,18 @@ final class VolumeRestore {
   private static final ByteString STRIPE_ID = ByteString.copyFromUtf8(VolumeFiles.DATA_FILE);
 
   private final VolumeFiles files;
+  private final VolumeGeometry defaultGeometry;
   private final SnapshotSource source;
   private final UndoLog undoLog;
 
-  /** The hashes and sums in {@code files} must describe their data. */
-  VolumeRestore(VolumeFiles files, SnapshotSource source, UndoLog undoLog) {
+  /**
+   * The hashes and sums in {@code files} must describe their data.
+   *
+   * @param defaultGeometry that of a source before version 0.4.0, which sends no size
+   */
+  VolumeRestore(
+      VolumeFiles files, VolumeGeometry defaultGeometry, SnapshotSource source, UndoLog undoLog) {
+    this.defaultGeometry = defaultGeometry;
     this.files = files;
     this.source = source;
     this.undoLog = undoLog;
@@ -114,13 +122,11 @@ final class VolumeRestore {
       if (delta == null) {
         throw new EOFException("the source sent no delta");
       }
-      List<ChunkRange> zeroedRanges = ChunkRange.decodeAll(delta.getZeroed());
-      undoLog.saveChunks(zeroedRanges);
-      for (ChunkRange range : zeroedRanges) {
-        files.writeRun(range.toZeroRun(), Caching.BUFFERED);
-        files.recomputeSum(range.getFirstGroup());
-        files.recomputeSum(range.getLastGroup());
-      }
+      resizeFiles(
+          delta.getVolumeSizeBytes() == 0
+              ? defaultGeometry
+              : new VolumeGeometry(delta.getVolumeSizeBytes()));
+      writeZeros(ChunkRange.decodeAll(delta.getZeroed()));
       if (delta.getCoverage() == SnapshotDelta.Coverage.CAPTURED) {
         writeChunks(
             ChunkRange.decodeAll(delta.getWritten()), ByteBuffer.wrap(response.readAllBytes()));
@@ -130,12 +136,36 @@ final class VolumeRestore {
     }
   }
 
+  /** The files may have the size of a later version, or of a resize that a recovery has lost. */
+  private void resizeFiles(VolumeGeometry geometry) throws IOException {
+    long chunkCount = files.getGeometry().getChunkCount();
+    if (geometry.getChunkCount() < chunkCount) {
+      writeZeros(List.of(new ChunkRange(geometry.getChunkCount(), chunkCount)));
+    }
+    if (!geometry.equals(files.getGeometry())) {
+      files.resizeFiles(geometry);
+    }
+  }
+
+  private void writeZeros(List<ChunkRange> ranges) throws IOException {
+    undoLog.saveChunks(ranges);
+    for (ChunkRange range : ranges) {
+      files.writeRun(range.toZeroRun(), Caching.BUFFERED);
+      files.recomputeSum(range.getFirstGroup());
+      files.recomputeSum(range.getLastGroup());
+    }
+  }
+
   private BitSet findDifferentGroups() throws IOException {
     BitSet groups = new BitSet();
     BitSet localPages = files.findSumPages();
     try (DataInputStream response = sendRequest(createRequest(SnapshotRequest.Type.SUMS))) {
       for (int pageIndex = response.readInt(); pageIndex >= 0; pageIndex = response.readInt()) {
-        files.markDifferentSums(pageIndex, readPage(response), groups);
+        byte[] page = readPage(response);
+        // The next pass covers a source that has grown since the delta.
+        if (pageIndex * VolumeFiles.SUMS_PER_PAGE < files.getGeometry().getGroupCount()) {
+          files.markDifferentSums(pageIndex, page, groups);
+        }
         localPages.clear(pageIndex);
       }
       requireEnd(response);

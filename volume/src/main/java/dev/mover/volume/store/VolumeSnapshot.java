@@ -9,6 +9,7 @@ import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.PreparedWrite;
+import dev.mover.volume.VolumeGeometry;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -60,11 +61,13 @@ final class VolumeSnapshot implements CopySnapshot {
       case SUMS -> writeSums(new DataOutputStream(response));
       case HASHES -> {
         for (int group : request.getGroupsList()) {
+          checkWithinVolume((long) group * VolumeGeometry.GROUP_CHUNKS + 1);
           response.write(replica.readLocked(() -> files.readHashPage(group)));
         }
       }
       case CHUNKS -> {
         for (ChunkRange range : ChunkRange.decodeAll(request.getRanges())) {
+          checkWithinVolume(range.end());
           replica.readContent(files, range, Caching.forBulkTransfer(range)).writeTo(response);
         }
       }
@@ -83,6 +86,13 @@ final class VolumeSnapshot implements CopySnapshot {
   @Override
   public void close() {
     subscription.close();
+  }
+
+  /** The receiver may know of a resize that this member has yet to apply. That is no damage. */
+  private void checkWithinVolume(long endChunk) throws IOException {
+    if (endChunk > files.getGeometry().getChunkCount()) {
+      throw new IOException("the replica has not grown to " + endChunk + " chunks yet");
+    }
   }
 
   private void writeSums(DataOutputStream response) throws IOException {
@@ -131,7 +141,7 @@ final class VolumeSnapshot implements CopySnapshot {
                   delta
                       .setCoverage(SnapshotDelta.Coverage.LISTED)
                       .setWritten(ChunkRange.encodeAll(ranges)));
-      listing = delta.build();
+      listing = delta.setVolumeSizeBytes(files.getGeometry().sizeBytes()).build();
     }
     return listing;
   }
@@ -191,6 +201,7 @@ final class VolumeSnapshot implements CopySnapshot {
         .setVersion(state.version())
         .setDigest(state.digest().toBytes())
         .setAllocatedChunkCount(state.allocatedChunkCount())
+        .setVolumeSizeBytes(files.getGeometry().sizeBytes())
         .setWrittenChunkTotal(replica.getTracker().getWrittenChunkTotal());
   }
 

@@ -42,9 +42,17 @@ record VolumeState(long version, Digest digest, long allocatedChunkCount) {
     }
   }
 
-  /** Returns the flushed state, or empty if {@code directory} has no state file. */
-  static Optional<VolumeState> readFile(Path directory, VolumeGeometry geometry)
-      throws IOException {
+  /** Returns the size that the state file records, or empty if {@code directory} has none. */
+  static Optional<VolumeGeometry> readGeometry(Path directory) throws IOException {
+    try {
+      return readFields(directory).map(fields -> new VolumeGeometry(fields.getLong()));
+    } catch (IllegalArgumentException e) {
+      throw new CorruptCopyException(directory.resolve(FILE_NAME) + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Returns the checked content of the state file after its format version. */
+  private static Optional<ByteBuffer> readFields(Path directory) throws IOException {
     Path file = directory.resolve(FILE_NAME);
     byte[] bytes;
     try (InputStream input = Files.newInputStream(file)) {
@@ -59,7 +67,22 @@ record VolumeState(long version, Digest digest, long allocatedChunkCount) {
       throw new CorruptCopyException(file + " has an invalid header or checksum");
     }
     checkFormatVersion(buffer.getInt(), file);
-    if (bytes.length != FILE_BYTES || buffer.getLong() != geometry.sizeBytes()) {
+    if (bytes.length != FILE_BYTES) {
+      throw new CorruptCopyException(
+          "%s has %d bytes, expected %d".formatted(file, bytes.length, FILE_BYTES));
+    }
+    return Optional.of(buffer);
+  }
+
+  /** Returns the flushed state, or empty if {@code directory} has no state file. */
+  static Optional<VolumeState> readFile(Path directory, VolumeGeometry geometry)
+      throws IOException {
+    Path file = directory.resolve(FILE_NAME);
+    ByteBuffer buffer = readFields(directory).orElse(null);
+    if (buffer == null) {
+      return Optional.empty();
+    }
+    if (buffer.getLong() != geometry.sizeBytes()) {
       throw new CorruptCopyException(
           "%s does not describe a volume of %d bytes".formatted(file, geometry.sizeBytes()));
     }

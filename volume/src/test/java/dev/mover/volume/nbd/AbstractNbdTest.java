@@ -49,8 +49,8 @@ abstract class AbstractNbdTest {
   void startServers() throws IOException {
     volume = closer.register(TestVolume.create(directory.resolve("replica"), SIZE_BYTES));
     access = new FakeResourceAccess(volume);
-    exports.put(EXPORT_NAME, new NbdExport("id", 1, SIZE_BYTES, false));
-    exports.put(READ_ONLY_EXPORT_NAME, new NbdExport("id", 0, SIZE_BYTES, true));
+    exports.put(EXPORT_NAME, new NbdExport("id", 1, false));
+    exports.put(READ_ONLY_EXPORT_NAME, new NbdExport("id", 0, true));
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     ExportAuthenticator authenticator = name -> Optional.ofNullable(exports.get(name));
     server =

@@ -2,6 +2,7 @@ package dev.mover.volume.nbd;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.WriterFence;
 import dev.mover.protocol.routing.FailureReason;
 import dev.mover.runtime.time.Deadline;
@@ -9,6 +10,7 @@ import dev.mover.storage.spi.AccessException;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.ResourceAccess;
+import dev.mover.storage.spi.ResourceAccess.RequestBody;
 import dev.mover.volume.TestVolume;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -134,14 +136,17 @@ final class FakeResourceAccess implements ResourceAccess {
   }
 
   @Override
-  public WriterFence readFence(
+  public CopyRecord readRecord(
       String resourceId, long attachment, RequestBody smallRead, Deadline deadline)
       throws IOException {
     awaitRelease(fenceReadHolds);
     holdDuringOutage(deadline, FailureReason.UNAVAILABLE);
     synchronized (this) {
       checkFence(attachment == 0 || attachment == current.getAttachment());
-      return current;
+      CopyRecord.Builder record = CopyRecord.newBuilder();
+      record.getSpecBuilder().setVolumeSizeBytes(AbstractNbdTest.SIZE_BYTES);
+      record.getAttributesBuilder().setFence(current);
+      return record.build();
     }
   }
 

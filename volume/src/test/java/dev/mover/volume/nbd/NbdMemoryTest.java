@@ -164,7 +164,7 @@ class NbdMemoryTest extends AbstractNbdTest {
   @Test
   void clientsThatStopInsideLongWritesAreDisconnectedWhenOthersWait() throws IOException {
     for (int index = 0; index < 3; index++) {
-      exports.put("writer" + index, new NbdExport("i" + index, 1, SIZE_BYTES, false));
+      exports.put("writer" + index, new NbdExport("i" + index, 1, false));
       sendRequest(
           connectLegacyClient("writer" + index).getOutputStream(),
           CMD_WRITE,
@@ -274,7 +274,7 @@ class NbdMemoryTest extends AbstractNbdTest {
     CountDownLatch resumption = new CountDownLatch(1);
     List<FutureTask<Integer>> lastBytes = new ArrayList<>();
     for (int index = 0; index < 3; index++) {
-      exports.put("reader" + index, new NbdExport("i" + index, 0, SIZE_BYTES, true));
+      exports.put("reader" + index, new NbdExport("i" + index, 0, true));
       Socket client = connectLegacyClient("reader" + index);
       client.setReceiveBufferSize(64 << 10);
       sendRequest(client.getOutputStream(), CMD_READ, 0, MAX_PAYLOAD_BYTES, new byte[0]);
@@ -334,7 +334,7 @@ class NbdMemoryTest extends AbstractNbdTest {
     String namespace = FakeResourceAccess.UNAVAILABLE_NAMESPACE;
     List<Socket> clients = new ArrayList<>();
     for (int index = 0; index < CLIENT_COUNT; index++) {
-      exports.put("reader" + index, new NbdExport(namespace + index, 0, SIZE_BYTES, true));
+      exports.put("reader" + index, new NbdExport(namespace + index, 0, true));
       clients.add(connectLegacyClient("reader" + index));
     }
     for (Socket client : clients) {
@@ -352,7 +352,7 @@ class NbdMemoryTest extends AbstractNbdTest {
   }
 
   private void transferLongestPayload(String namespace) throws IOException {
-    exports.put("transfer", new NbdExport(namespace + "d", 1, SIZE_BYTES, false));
+    exports.put("transfer", new NbdExport(namespace + "d", 1, false));
     NbdClient client = closer.register(NbdClient.connect(getUri(server, "transfer")));
     byte[] data = createBytes(MAX_PAYLOAD_BYTES, 7);
     client.write(1 << 30, data);

@@ -85,7 +85,7 @@ class NbdServerTest extends AbstractNbdTest {
       new DataOutputStream(socket.getOutputStream()).writeInt(-1);
       ByteStreams.exhaust(socket.getInputStream());
     }
-    exports.put("stale", new NbdExport("id", 7, SIZE_BYTES, false));
+    exports.put("stale", new NbdExport("id", 7, false));
     assertThatThrownBy(() -> NbdClient.connect(getUri(server, "stale")))
         .hasMessageContaining("cannot open the volume");
 
@@ -95,7 +95,7 @@ class NbdServerTest extends AbstractNbdTest {
 
   @Test
   void refusesInfoAndAReadOnlyConnectionForAStaleAttachment() throws IOException {
-    exports.put("stale", new NbdExport("id", 1, SIZE_BYTES, true));
+    exports.put("stale", new NbdExport("id", 1, true));
     access.attachAgain();
     Socket socket = closer.register(openSocket());
     DataOutputStream output = new DataOutputStream(socket.getOutputStream());

@@ -119,7 +119,8 @@ final class VolumeRecovery implements ReplicaRecovery {
       throw HttpError.refused(
           "the image has " + sizeBytes + " bytes, which exceeds the largest volume");
     }
-    ResourceSpec spec = copy.move().getSpec().toBuilder().setVolumeSizeBytes(sizeBytes).build();
+    ResourceSpec spec =
+        copy.move().getSpec().toBuilder().setVolumeSizeBytes(sizeBytes).clearReadOnly().build();
     for (int nameIndex = 0; ; nameIndex++) {
       String name = computeName(replica, nameIndex);
       ResourceRecord volume = directory.findResourceByName(name).orElse(null);

@@ -42,6 +42,7 @@ final class CopyInspector {
     List<CopyView> copies = new ArrayList<>();
     boolean closed = resource.getClosed();
     boolean isClosedKnown = false;
+    ResourceRecord.Builder described = resource.toBuilder();
     long recoveryEpoch = resource.getClosedEpoch();
     for (CopyLocation location : resource.getCopiesList().reversed()) {
       Route route = location.getRoute();
@@ -70,6 +71,7 @@ final class CopyInspector {
               || (copy.getState() == CopyState.SEALED && route.equals(resource.getRoute())))) {
         isClosedKnown = true;
         closed = copy.getAttributes().getClosed();
+        described.setSpec(copy.getSpec());
       }
       if (hasFiles(copy)) {
         // A rebuild sets the directory's value whether or not the copy was recovered.
@@ -89,7 +91,7 @@ final class CopyInspector {
                 replicas));
       }
     }
-    return ResourceView.from(resource, closed, recoveryEpoch, copies.reversed());
+    return ResourceView.from(described.build(), closed, recoveryEpoch, copies.reversed());
   }
 
   /** An attach and a new session each raise the version by 1. */

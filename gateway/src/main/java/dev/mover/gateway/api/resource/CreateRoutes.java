@@ -110,7 +110,7 @@ public final class CreateRoutes {
         .build();
   }
 
-  private static long parseVolumeSize(Parameters parameters) throws HttpError {
+  static long parseVolumeSize(Parameters parameters) throws HttpError {
     long sizeBytes = parameters.getLong("sizeBytes", 0, Long.MAX_VALUE);
     try {
       VolumeGeometry.validateSize(sizeBytes);

@@ -181,7 +181,7 @@ public final class ResourceWriteRoutes {
     try {
       return ResourceView.from(repairClosedHint(request, sendHint(request, hint.build()), copy));
     } catch (IOException e) {
-      throw createUnrecordedError(formatCloseAction(kind, closed), resource, e);
+      throw createUnrecordedError(formatCloseAction(kind, closed), resource.getName(), e);
     }
   }
 
@@ -213,11 +213,10 @@ public final class ResourceWriteRoutes {
   }
 
   /** A refusal would tell the client that nothing has changed, but storage has the write. */
-  private static HttpError createUnrecordedError(
-      String action, ResourceRoute resource, IOException cause) {
+  static HttpError createUnrecordedError(String action, String name, IOException cause) {
     return HttpError.unavailable(
         "%s of '%s' has taken effect, but the directory has not recorded it; repeat the request: %s"
-            .formatted(action, resource.getName(), cause.getMessage()));
+            .formatted(action, name, cause.getMessage()));
   }
 
   private static String formatCloseAction(ResourceKind kind, boolean closed) {
@@ -261,7 +260,7 @@ public final class ResourceWriteRoutes {
           volume.getName(),
           isForced ? "forced" : "");
     } catch (IOException e) {
-      throw createUnrecordedError("volume.attach", volume, e);
+      throw createUnrecordedError("volume.attach", volume.getName(), e);
     }
     return createExport(request, volume.getId(), Scope.WRITE, attachment);
   }

@@ -9,7 +9,6 @@ import dev.mover.gateway.api.client.UpgradeCheck;
 import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.api.request.ApiRoute;
 import dev.mover.gateway.auth.Authorizer;
-import dev.mover.gateway.auth.Scope;
 import dev.mover.gateway.routing.Router;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DirectoryCommand;
@@ -27,8 +26,7 @@ public record ResizeRoutes(
     Router router) {
 
   public List<ApiRoute> getRoutes() {
-    return List.of(
-        ApiRoute.forPost("/volumes/resize", this::resizeVolume, "name", "sizeBytes"));
+    return List.of(ApiRoute.forPost("/volumes/resize", this::resizeVolume, "name", "sizeBytes"));
   }
 
   private ResourceView resizeVolume(ApiRequest request) throws IOException {

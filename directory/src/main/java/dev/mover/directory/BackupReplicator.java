@@ -1,5 +1,12 @@
 package dev.mover.directory;
 
+import java.util.concurrent.atomic.AtomicLong;
+import dev.mover.protocol.directory.DirectoryCommands;
+import com.google.common.collect.Iterables;
+import java.util.Collection;
+import java.util.function.Predicate;
+import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.SshKey;
 import com.google.common.collect.Sets;
 import dev.mover.protocol.BackupReport;
 import dev.mover.protocol.BackupStatus;
@@ -22,7 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the directory's configuration and revocations in every namespace. Heartbeats carry each
+ * Keeps the directory's configuration, revocations and SSH keys in every namespace. Heartbeats carry each
  * namespace's fingerprints, so the leader sends nothing while they match. Thread-safe.
  */
 final class BackupReplicator {
@@ -32,6 +39,7 @@ final class BackupReplicator {
   private record Revocations(long revision, Set<String> tokenIds, long fingerprint) {}
 
   private final LocalDirectory directory;
+  private final AtomicLong lastSshKeyChecksum = new AtomicLong();
   private volatile Revocations revocations = new Revocations(-1, Set.of(), 0);
 
   BackupReplicator(LocalDirectory directory) {
@@ -54,14 +62,11 @@ final class BackupReplicator {
     Configuration configuration = directory.readConfiguration();
     Revocations current = readRevocations();
     List<NamespaceStatus> outdated =
-        directory.listNamespaces().stream()
-            .filter(
-                namespace ->
-                    findStatus(namespace)
-                        .filter(status -> !isCurrent(status, configuration, current))
-                        .isPresent())
-            .toList();
+        selectNamespaces(
+            directory.listNamespaces(), status -> !isCurrent(status, configuration, current));
     callEach(outdated, namespace -> updateBackup(namespace, configuration, current));
+    // After the revocations, so that the directory gets a lost key no earlier than its removal.
+    updateSshKeys();
   }
 
   /**
@@ -71,22 +76,88 @@ final class BackupReplicator {
    * @throws RpcException UNAVAILABLE if none stored them, unless no namespace has reported yet
    */
   void storeRevocations(List<String> tokenIds) throws IOException {
+    storeInAnyNamespace(
+        _ -> true,
+        namespace -> namespace.storeRevocations(tokenIds),
+        "the token is revoked, but no namespace is available to store the backup of that; revoke it again once one is");
+  }
+
+  /** Like {@link #storeRevocations}. */
+  void storeSshKeys(List<SshKey> keys) throws IOException {
+    storeInAnyNamespace(
+        BackupReplicator::canStoreSshKeys,
+        namespace -> namespace.storeSshKeys(keys),
+        "the SSH key is added, but no namespace is available to store its backup; add it again once one is");
+  }
+
+  private void storeInAnyNamespace(
+      Predicate<BackupStatus> isEligible,
+      ParallelTasks.Action<NamespaceClient> action,
+      String failureMessage)
+      throws IOException {
     List<NamespaceStatus> namespaces = directory.listNamespaces();
-    List<NamespaceStatus> available =
-        namespaces.stream().filter(namespace -> findStatus(namespace).isPresent()).toList();
-    if (callEach(available, namespace -> namespace.storeRevocations(tokenIds)) == 0
+    List<NamespaceStatus> available = selectNamespaces(namespaces, isEligible);
+    if (callEach(available, action) == 0
         && (!available.isEmpty()
             || namespaces.stream()
                 .anyMatch(namespace -> !namespace.getRecord().getIncarnationId().isEmpty()))) {
-      throw new RpcException(
-          RpcException.Status.UNAVAILABLE,
-          "the token is revoked, but no namespace is available to store the backup of that; revoke it again once one is");
+      throw new RpcException(RpcException.Status.UNAVAILABLE, failureMessage);
+    }
+  }
+
+  private static List<NamespaceStatus> selectNamespaces(
+      List<NamespaceStatus> namespaces, Predicate<BackupStatus> filter) {
+    return namespaces.stream()
+        .filter(namespace -> findStatus(namespace).filter(filter).isPresent())
+        .toList();
+  }
+
+  private static boolean canStoreSshKeys(BackupStatus status) {
+    return status.getFeatureLevel() >= FeatureLevel.RELEASE_0_4;
+  }
+
+  /**
+   * Exchanges the missing keys with each namespace that has reported a checksum which the directory
+   * had neither now nor in the previous round, since a report lags behind an addition.
+   */
+  private void updateSshKeys() throws IOException {
+    long checksum = directory.store().read(DirectoryStateMachine::getSshKeyChecksum);
+    long previousChecksum = lastSshKeyChecksum.getAndSet(checksum);
+    List<NamespaceStatus> outdated =
+        selectNamespaces(
+            directory.listNamespaces(),
+            status ->
+                canStoreSshKeys(status)
+                    && status.getSshKeyChecksum() != checksum
+                    && status.getSshKeyChecksum() != previousChecksum);
+    if (outdated.isEmpty()) {
+      return;
+    }
+    Set<SshKey> keys = Set.copyOf(directory.store().read(DirectoryStateMachine::listSshKeys));
+    for (NamespaceStatus status : outdated) {
+      callEach(
+          List.of(status),
+          namespace -> {
+            Set<SshKey> storedKeys = Set.copyOf(namespace.readSshKeys());
+            namespace.storeSshKeys(List.copyOf(Sets.difference(keys, storedKeys)));
+            restoreSshKeys(directory, Sets.difference(storedKeys, keys));
+          });
+    }
+  }
+
+  static void restoreSshKeys(LocalDirectory directory, Collection<SshKey> keys) throws IOException {
+    for (List<SshKey> batch : Iterables.partition(keys, DirectoryCommands.MAX_BATCH_SIZE / 10)) {
+      directory.executeAll(
+          batch.stream()
+              .map(key -> DirectoryCommand.newBuilder().setRestoreSshKey(key).build())
+              .toList());
     }
   }
 
   BackupReport describeBackups() throws IOException {
     Configuration configuration = directory.readConfiguration();
     Revocations current = readRevocations();
+    long sshKeyChecksum = directory.store().read(DirectoryStateMachine::getSshKeyChecksum);
     BackupReport.Builder report =
         BackupReport.newBuilder()
             .setFeatureLevel(directory.log().getStatus().featureLevel())
@@ -97,7 +168,7 @@ final class BackupReplicator {
       findStatus(namespace)
           .ifPresent(
               status ->
-                  entry.setStatus(status).setCurrent(isCurrent(status, configuration, current)));
+                  entry.setStatus(status).setCurrent(isCurrent(status, configuration, current) && status.getSshKeyChecksum() == sshKeyChecksum));
     }
     return report.build();
   }

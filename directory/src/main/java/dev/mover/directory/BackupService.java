@@ -1,5 +1,6 @@
 package dev.mover.directory;
 
+import dev.mover.protocol.SshKey;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.protocol.BackupReport;
@@ -41,22 +42,28 @@ final class BackupService implements Closeable {
   }
 
   /**
-   * Call before a committed batch is acknowledged. Returns when its revocations have a backup, and
+   * Call before a committed batch is acknowledged. Returns when its revocations and SSH keys have a backup, and
    * the available namespaces have its placement policy, the gateways that it registers and the
    * moves that it releases or cancels.
    */
   void recordBatch(DirectoryBatch batch, DirectoryResults results) throws IOException {
     List<String> revokedTokenIds = new ArrayList<>();
+    List<SshKey> sshKeys = new ArrayList<>();
     for (int index = 0; index < batch.getCommandsCount(); index++) {
       DirectoryCommand command = batch.getCommands(index);
       if (command.hasRevokeToken() && results.getResults(index).getRejection().isEmpty()) {
         revokedTokenIds.add(command.getRevokeToken().getTokenId());
+      } else if (command.hasAddSshKey() && results.getResults(index).getRejection().isEmpty()) {
+        sshKeys.add(results.getResults(index).getSshKey());
       } else if (DirectoryCommands.changesCoordinatorWork(command)) {
         backupTask.trigger();
       }
     }
     if (!revokedTokenIds.isEmpty()) {
       replicator.storeRevocations(revokedTokenIds);
+    }
+    if (!sshKeys.isEmpty()) {
+      replicator.storeSshKeys(sshKeys);
     }
     if (batch.getCommandsList().stream()
         .anyMatch(

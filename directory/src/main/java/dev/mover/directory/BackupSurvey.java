@@ -1,5 +1,7 @@
 package dev.mover.directory;
 
+import dev.mover.protocol.namespace.SshKeySet;
+import dev.mover.protocol.SshKey;
 import dev.mover.protocol.DirectoryBackup;
 import dev.mover.protocol.DirectoryBackup.Configuration;
 import dev.mover.protocol.DirectoryConfiguration;
@@ -44,6 +46,7 @@ final class BackupSurvey {
   private final Map<String, ReadBackupResponse> responses = new ConcurrentHashMap<>();
   private final Map<String, String> failures = new ConcurrentSkipListMap<>();
   private final Set<String> revokedTokenIds = new ConcurrentSkipListSet<>();
+  private final SshKeySet sshKeys = new SshKeySet();
   private DirectoryConfiguration latest = DirectoryConfiguration.getDefaultInstance();
 
   /**
@@ -102,6 +105,10 @@ final class BackupSurvey {
     return revokedTokenIds;
   }
 
+  List<SshKey> listSshKeys() {
+    return sshKeys.listAfter("", Integer.MAX_VALUE);
+  }
+
   List<String> listDirectoryIds() {
     return listConfigurations().stream().map(Configuration::getDirectoryId).distinct().toList();
   }
@@ -121,6 +128,7 @@ final class BackupSurvey {
                 .setStoreBackup(DirectoryBackup.getDefaultInstance())
                 .build());
       }
+      client.readSshKeys().forEach(sshKeys::mergeKey);
       ReadBackupResponse.Builder response = client.readBackup().toBuilder();
       revokedTokenIds.addAll(response.getBackup().getRevokedTokenIdsList());
       response.getBackupBuilder().clearRevokedTokenIds();

@@ -1,5 +1,9 @@
 package dev.mover.directory;
 
+import dev.mover.protocol.FeatureLevel;
+import dev.mover.protocol.ClusterView;
+import dev.mover.protocol.namespace.SshKeySet;
+import dev.mover.protocol.SshKey;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -25,7 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A gateway's copy of every route and token revocation, which follows the directory's change
+ * A gateway's copy of every route, SSH key and token revocation, which follows the directory's change
  * stream. A hit needs no directory, so a running gateway serves through a directory outage. A miss
  * is a linearizable lookup, so a gateway serves while it is still loading. Thread-safe.
  *
@@ -44,6 +48,7 @@ public final class DirectoryCache implements Closeable {
   private static final Duration STALENESS_THRESHOLD = Duration.ofMillis(1500);
 
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration SSH_KEY_LOOKUP_TIMEOUT = Duration.ofSeconds(1);
 
   /** Runs once the directory serves, and again after each failure. */
   @FunctionalInterface
@@ -56,6 +61,7 @@ public final class DirectoryCache implements Closeable {
   private final RouteIndex routes = new RouteIndex();
   private final Set<String> revokedTokenIds = ConcurrentHashMap.newKeySet();
   private final PeriodicTask updateTask;
+  private volatile SshKeySet sshKeys = new SshKeySet();
   private volatile boolean loaded;
   private volatile boolean complete;
   private volatile boolean closed;
@@ -134,6 +140,23 @@ public final class DirectoryCache implements Closeable {
     revokedTokenIds.add(tokenId);
   }
 
+  /** Returns the latest known record of a key, which may be removed. Never blocks. */
+  public Optional<SshKey> findCachedSshKey(String fingerprint) {
+    return sshKeys.findKey(fingerprint);
+  }
+
+  /** Asks the directory for a key that may be new, unless the directory is known to be late. */
+  public void refreshSshKey(String fingerprint) throws RpcException {
+    if (loaded && !isStale()) {
+      SshKeySet keys = sshKeys;
+      directory
+          .withTimeout(SSH_KEY_LOOKUP_TIMEOUT)
+          .query(DirectoryQuery.newBuilder().setSshKey(fingerprint).build())
+          .getSshKeysList()
+          .forEach(keys::mergeKey);
+    }
+  }
+
   /** Returns whether the revocations are loaded, so that requests can be served. */
   public boolean isLoaded() {
     return loaded;
@@ -190,6 +213,7 @@ public final class DirectoryCache implements Closeable {
       beginLoad(changes.getPosition());
     }
     changes.getRevocationsList().forEach(revocation -> addRevocation(revocation.getTokenId()));
+    changes.getSshKeysList().forEach(sshKeys::mergeKey);
     changes.getRoutesList().forEach(routes::applyChange);
     position = changes.getPosition();
     freshUntil = Deadline.after(STALENESS_THRESHOLD);
@@ -219,9 +243,14 @@ public final class DirectoryCache implements Closeable {
     if (!recordedIds.containsAll(revokedTokenIds)) {
       Thread.startVirtualThread(this::restoreRevocations);
     }
+    ClusterView cluster = directory.getClusterView();
+    if (cluster.getDirectoryFeatureLevel() >= FeatureLevel.RELEASE_0_4) {
+      // A key that the directory has lost could not be removed, so it is not kept.
+      sshKeys = readSshKeys();
+    }
     routes.ensureCapacity(
         Ints.saturatedCast(
-            directory.getClusterView().getNamespacesList().stream()
+            cluster.getNamespacesList().stream()
                 .mapToLong(status -> status.getRecord().getResourceCount())
                 .sum()));
     if (!RouteIndex.isSameHistory(start, position)
@@ -239,6 +268,14 @@ public final class DirectoryCache implements Closeable {
     }
     loadCursor = "";
     loaded = true;
+  }
+
+  private SshKeySet readSshKeys() throws IOException {
+    SshKeySet keys = new SshKeySet();
+    directory.forEachPage(
+        DirectoryQuery.newBuilder().setTable(DirectoryQuery.Table.SSH_KEYS).build(),
+        page -> page.getSshKeysList().forEach(keys::mergeKey));
+    return keys;
   }
 
   private Set<String> readRevokedTokenIds() throws IOException {

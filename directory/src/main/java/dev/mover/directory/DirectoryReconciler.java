@@ -55,7 +55,7 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>Read every namespace's backup, and choose an epoch floor.
  *   <li>Record the floor here and then in every namespace, which fences the lost epochs.
- *   <li>Restore the revocations, and the records that {@link ReconciliationPlanner} derives.
+ *   <li>Restore the revocations, the SSH keys, and the records that {@link ReconciliationPlanner} derives.
  *   <li>Begin to serve. A rebuild first restores the drains.
  * </ol>
  *
@@ -230,6 +230,7 @@ final class DirectoryReconciler {
     for (List<String> ids : Iterables.partition(revokedTokenIds, MAX_BATCH_SIZE)) {
       directory.executeAll(ids.stream().map(BackupReplicator::createRevocation).toList());
     }
+    BackupReplicator.restoreSshKeys(directory, survey.listSshKeys());
   }
 
   /** A resource that cannot serve goes last, since a later one may have taken its name. */

@@ -44,6 +44,7 @@ public final class DirectoryCommands {
           DECLARE_LOST,
           FINISH_REMOVAL,
           REMOVE_GATEWAY,
+          ADD_SSH_KEY,
           RECORD_EVENT,
           RECORD_SWEEP ->
           true;
@@ -66,6 +67,7 @@ public final class DirectoryCommands {
           RECOVER_RESOURCE,
           DROP_LOST_COPIES,
           REVOKE_TOKEN,
+          RESTORE_SSH_KEY,
           INITIALIZE,
           BEGIN_REBUILD,
           RESTORE_RESOURCE,
@@ -82,6 +84,7 @@ public final class DirectoryCommands {
         || command.hasBeginReplacement()
         || command.hasEndReplacement()
         || command.hasForgetNode()
+        || command.hasAddSshKey()
         || changesPlacementPolicy(command)
         || command.getUpdateDrain().hasWindow()
         || command.getUpdateDrain().getResetsRateBaseline();

@@ -57,6 +57,11 @@ final class DirectoryQueries {
       case SETTLED_RESOURCES ->
           scan(tables.settledResources, joinKey(query.getSettledResources(), ""), query, page)
               .forEach(page::addSettledResources);
+      case SSH_KEY ->
+          tables
+              .sshKeys
+              .find(tables.sshKeyIds.find(query.getSshKey()).orElse(query.getSshKey()))
+              .ifPresent(page::addSshKeys);
       case TABLE -> listTable(query, page);
       case SELECTOR_NOT_SET -> throw new IllegalArgumentException("the query has no selector");
     }
@@ -86,6 +91,9 @@ final class DirectoryQueries {
         result.addRevocations(
             tables.revocations.get(
                 change.substring(DirectoryTables.REVOCATION_CHANGE_PREFIX.length())));
+      } else if (change.startsWith(DirectoryTables.SSH_KEY_CHANGE_PREFIX)) {
+        result.addSshKeys(
+            tables.sshKeys.get(change.substring(DirectoryTables.SSH_KEY_CHANGE_PREFIX.length())));
       } else {
         result.addRoutes(Resources.toRoute(tables.resources.get(change)));
       }
@@ -192,6 +200,10 @@ final class DirectoryQueries {
               .filter(namespace -> namespace.getState() != NamespaceRecord.State.REMOVED)
               .forEach(page::addNamespaces);
       case REVOCATIONS -> scan(tables.revocations, "", query, page).forEach(page::addRevocations);
+      case SSH_KEYS ->
+          scan(tables.sshKeys, "", query, page)
+              .filter(new SshKeyTransitions(tables)::isActive)
+              .forEach(page::addSshKeys);
       case EVENTS -> scan(tables.events, "", query, page).forEach(page::addEvents);
       case PLACEMENT_RULES -> page.addAllPlacementRules(tables.getPlacementPolicy().getRulesList());
       case UNCHECKED_NODES ->

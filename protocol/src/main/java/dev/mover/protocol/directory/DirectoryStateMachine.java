@@ -1,5 +1,7 @@
 package dev.mover.protocol.directory;
 
+import dev.mover.protocol.namespace.SshKeySet;
+import dev.mover.protocol.SshKey;
 import static dev.mover.protocol.directory.GuardException.require;
 import static dev.mover.protocol.directory.GuardException.requireIdentifier;
 
@@ -155,13 +157,23 @@ public final class DirectoryStateMachine {
     return tables.listUnreadNamespaces();
   }
 
-  /** Returns what namespaces store for a rebuild, besides the revocations. */
+  /** Returns what namespaces store for a rebuild, besides the revocations and SSH keys. */
   public DirectoryConfiguration describeConfiguration() {
     return rebuilds.describeConfiguration();
   }
 
   public List<String> listRevokedTokenIds() {
     return tables.revocations.listAll("").stream().map(TokenRevocation::getTokenId).toList();
+  }
+
+  /** Includes the removed keys. */
+  public List<SshKey> listSshKeys() {
+    return tables.sshKeys.listAll("");
+  }
+
+  /** Returns the {@link SshKeySet#getChecksum} of {@link #listSshKeys}. */
+  public long getSshKeyChecksum() {
+    return tables.getCounter(SshKeyTransitions.CHECKSUM);
   }
 
   private DirectoryResult execute(DirectoryCommand command) {
@@ -225,6 +237,8 @@ public final class DirectoryStateMachine {
         tables.appendEvent(command, "node.remove", nodeId, "");
       }
       case REVOKE_TOKEN -> revokeToken(command);
+      case ADD_SSH_KEY -> new SshKeyTransitions(tables).addKey(command);
+      case RESTORE_SSH_KEY -> new SshKeyTransitions(tables).mergeKey(command.getRestoreSshKey());
       case RECORD_EVENT -> {
         AuditEvent event = command.getRecordEvent();
         tables.appendEvent(command, event.getAction(), event.getSubject(), event.getDetail());
@@ -264,7 +278,12 @@ public final class DirectoryStateMachine {
     if (!tables.revocations.contains(tokenId)) {
       tables.revocations.put(tokenId, command.getRevokeToken());
       tables.appendChange(DirectoryTables.REVOCATION_CHANGE_PREFIX + tokenId);
-      tables.appendEvent(command, "token.revoke", tokenId, "");
+      Optional<String> fingerprint = tables.sshKeyIds.find(tokenId);
+      tables.appendEvent(
+          command,
+          fingerprint.isPresent() ? "ssh-key.remove" : "token.revoke",
+          tokenId,
+          fingerprint.orElse(""));
     }
   }
 

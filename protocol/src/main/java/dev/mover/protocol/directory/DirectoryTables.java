@@ -1,5 +1,6 @@
 package dev.mover.protocol.directory;
 
+import dev.mover.protocol.SshKey;
 import dev.mover.protocol.AuditEvent;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryResult;
@@ -28,6 +29,7 @@ final class DirectoryTables {
   static final String MOVE_SEQUENCE = "move-sequence";
   static final String REVISION = "revision";
   static final String REVOCATION_CHANGE_PREFIX = "token ";
+  static final String SSH_KEY_CHANGE_PREFIX = "ssh-key ";
   static final long RETAINED_CHANGE_COUNT = 1_000_000;
 
   final Table<ResourceRecord> resources;
@@ -55,13 +57,20 @@ final class DirectoryTables {
   final Table<SettledResource> settledResources;
 
   final Table<TokenRevocation> revocations;
+
+  /** By fingerprint. */
+  final Table<SshKey> sshKeys;
+
+  /** The fingerprint of each record of {@link #sshKeys}, by its id. */
+  final Table<String> sshKeyIds;
+
   final Table<AuditEvent> events;
   final Table<SweepRecord> sweeps;
 
   /** The outcome of each command that had a request id. */
   final Table<DirectoryResult> receipts;
 
-  /** A resource id, or a prefixed token id, by revision. */
+  /** A resource id, or a prefixed token id or fingerprint, by revision. */
   final Table<String> changes;
 
   final Table<String> metadata;
@@ -99,6 +108,8 @@ final class DirectoryTables {
     gateways = Table.ofStrings(store, "gateway");
     settledResources = Table.ofMessages(store, "settled-resource", SettledResource.parser());
     revocations = Table.ofMessages(store, "revocation", TokenRevocation.parser());
+    sshKeys = Table.ofMessages(store, "ssh-key", SshKey.parser());
+    sshKeyIds = Table.ofStrings(store, "ssh-key-id");
     events = Table.ofMessages(store, "event", AuditEvent.parser());
     sweeps = Table.ofMessages(store, "sweep", SweepRecord.parser());
     receipts = Table.ofMessages(store, "receipt", DirectoryResult.parser());

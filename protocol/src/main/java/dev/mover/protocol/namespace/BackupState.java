@@ -20,7 +20,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
  * A namespace's backup of the directory, and the fence against an erased one. One thread writes;
  * any thread may read.
  *
- * <p>Revocations are only added. The configuration is replaced by a later one of the same
+ * <p>Revocations and SSH keys are only added. The configuration is replaced by a later one of the same
  * directory, or by one with a higher epoch floor, which only a rebuild sends. So an empty directory
  * cannot overwrite it.
  */
@@ -36,6 +36,7 @@ public final class BackupState {
   public static final long LOST_EPOCH_MARGIN = 1_000_000;
 
   private final NavigableSet<String> revokedTokenIds = new ConcurrentSkipListSet<>();
+  private final SshKeySet sshKeys = new SshKeySet();
   private volatile Configuration configuration = Configuration.getDefaultInstance();
   private volatile long revocationFingerprint;
 
@@ -86,12 +87,15 @@ public final class BackupState {
   }
 
   public DirectoryBackup createCheckpoint() {
-    return readPage("", Integer.MAX_VALUE);
+    return readPage("", Integer.MAX_VALUE).toBuilder()
+        .addAllSshKeys(sshKeys.listAfter("", Integer.MAX_VALUE))
+        .build();
   }
 
   public void restoreCheckpoint(DirectoryBackup checkpoint) {
     configuration = checkpoint.getConfiguration();
     addRevocations(checkpoint);
+    checkpoint.getSshKeysList().forEach(sshKeys::mergeKey);
   }
 
   /** Returns the directory that stored the configuration, or an empty string. */
@@ -101,6 +105,10 @@ public final class BackupState {
 
   public Configuration getConfiguration() {
     return configuration;
+  }
+
+  public SshKeySet getSshKeys() {
+    return sshKeys;
   }
 
   long getRevocationFingerprint() {
@@ -126,6 +134,7 @@ public final class BackupState {
       }
     }
     addRevocations(backup);
+    backup.getSshKeysList().forEach(sshKeys::mergeKey);
     return CommandResult.getDefaultInstance();
   }
 

@@ -108,6 +108,7 @@ public final class NamespaceStateMachine {
         .setUnnamedCopyCount(unnamedCopyCount.get())
         .setConfigurationFingerprint(BackupState.computeFingerprint(backup.getConfiguration()))
         .setRevocationFingerprint(backup.getRevocationFingerprint())
+        .setSshKeyChecksum(backup.getSshKeys().getChecksum())
         .build();
   }
 

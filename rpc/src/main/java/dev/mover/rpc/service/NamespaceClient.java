@@ -1,5 +1,7 @@
 package dev.mover.rpc.service;
 
+import java.util.ArrayList;
+import dev.mover.protocol.SshKey;
 import com.google.common.collect.Lists;
 import com.google.protobuf.MessageLite;
 import dev.mover.protocol.CommandResult;
@@ -113,6 +115,22 @@ public final class NamespaceClient implements NamespaceLeader {
   public void storeRevocations(List<String> tokenIds) throws IOException {
     for (List<String> page : Lists.partition(tokenIds, PAGE_SIZE)) {
       storeBackup(DirectoryBackup.newBuilder().addAllRevokedTokenIds(page));
+    }
+  }
+
+  public List<SshKey> readSshKeys() throws IOException {
+    List<SshKey> keys = new ArrayList<>();
+    ReadBackupRequest.Builder request = ReadBackupRequest.newBuilder();
+    do {
+      request.setAfterSshKeyFingerprint(keys.isEmpty() ? "" : keys.getLast().getFingerprint());
+    } while (keys.addAll(
+        callLeader(StorageMethods.READ_BACKUP, request.build()).getBackup().getSshKeysList()));
+    return keys;
+  }
+
+  public void storeSshKeys(List<SshKey> keys) throws IOException {
+    for (List<SshKey> page : Lists.partition(keys, PAGE_SIZE)) {
+      storeBackup(DirectoryBackup.newBuilder().addAllSshKeys(page));
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.mover.storage.command;
 
+import dev.mover.protocol.namespace.SshKeySet;
+import dev.mover.protocol.DirectoryBackup;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyIds;
 import dev.mover.protocol.CopyRecord;
@@ -92,6 +94,14 @@ public final class RecordQueries {
 
   public ReadBackupResponse readBackup(ReadBackupRequest request) throws IOException {
     group.getLog().awaitReadIndex();
+    if (request.hasAfterSshKeyFingerprint()) {
+      SshKeySet keys = state.getRecords().getBackup().getSshKeys();
+      return ReadBackupResponse.newBuilder()
+          .setBackup(
+              DirectoryBackup.newBuilder()
+                  .addAllSshKeys(keys.listAfter(request.getAfterSshKeyFingerprint(), MAX_PAGE_SIZE)))
+          .build();
+    }
     return state
         .getRecords()
         .readBackup(request.getAfterTokenId(), MAX_PAGE_SIZE)

@@ -91,6 +91,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Refs in memory](ref-table.md)
 - [Repacking and pruning](garbage-collection.md)
 - [Git LFS](lfs.md)
+- [Git over SSH](ssh.md)
 - [The reflog](reflog.md); [the policy and the pre-receive webhook](push-policy.md)
 - [Clone storms](clone-storms.md), [selecting the objects of a fetch](reachability-index.md), [computing equal responses once](response-cache.md), [reads on followers](follower-reads.md)
 - [Resuming a read on the next leader](resumed-reads.md)

@@ -1271,6 +1271,66 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/Identifier'}}}
         default: {$ref: '#/components/responses/Error'}
+  /ssh-keys:
+    post:
+      operationId: addSshKey
+      summary: Give a public key access; a repetition with the same access returns the key
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [publicKey, subject, scope, resource]
+              properties:
+                publicKey: {type: string, description: The content of a .pub file}
+                subject: {type: string}
+                scope: {type: string, enum: [read, write]}
+                resource: {type: string, description: "A name, PREFIX/* or *"}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/SshKey'}}}
+        default: {$ref: '#/components/responses/Error'}
+    get:
+      operationId: listSshKeys
+      summary: List the SSH keys that have access
+      parameters:
+        - {name: subject, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer}}
+        - {name: cursor, in: query, schema: {type: string}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/SshKeyPage'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /ssh-keys/remove:
+    post:
+      operationId: removeSshKey
+      summary: End an SSH key's access
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [key]
+              properties:
+                key: {type: string, description: "Its id, its fingerprint or the public key"}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/SshKey'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /ssh-host-key:
+    get:
+      operationId: getSshHostKey
+      summary: Get the key that every gateway presents
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/SshHostKey'}}}
+        default: {$ref: '#/components/responses/Error'}
   /routes:
     get:
       operationId: listRoutes
@@ -1909,6 +1969,30 @@ components:
         repairBacklog: {type: integer, format: int64}
         version: {oneOf: [{type: string}, {type: 'null'}]}
         featureLevel: {oneOf: [{type: integer}, {type: 'null'}]}
+    SshKey:
+      type: object
+      required: [id, fingerprint, subject, scope, resource, type, comment, addedAtMillis]
+      properties:
+        id: {type: string}
+        fingerprint: {type: string}
+        subject: {type: string}
+        scope: {type: string, enum: [read, write]}
+        resource: {type: string, description: As it was named when the key was added}
+        type: {type: string}
+        comment: {type: string}
+        addedAtMillis: {type: integer, format: int64}
+    SshKeyPage:
+      type: object
+      required: [items, nextCursor]
+      properties:
+        items: {type: array, items: {$ref: '#/components/schemas/SshKey'}}
+        nextCursor: {oneOf: [{type: string}, {type: 'null'}]}
+    SshHostKey:
+      type: object
+      required: [publicKey, fingerprint]
+      properties:
+        publicKey: {type: string}
+        fingerprint: {type: string}
     Token:
       type: object
       required: [token, id, scope, resource, expiresAtMillis, subject]

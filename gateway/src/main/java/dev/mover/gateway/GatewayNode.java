@@ -1,5 +1,14 @@
 package dev.mover.gateway;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.net.HostAndPort;
+import com.google.common.base.CharMatcher;
+import org.jspecify.annotations.Nullable;
+import java.security.KeyPair;
+import dev.mover.gateway.ssh.HostKey;
+import dev.mover.gateway.ssh.CommandService;
+import dev.mover.gateway.ssh.UserKeys;
+import dev.mover.gateway.ssh.SshListener;
 import com.google.common.io.Closer;
 import dev.mover.directory.DirectoryCache;
 import dev.mover.directory.DirectoryClient;
@@ -55,7 +64,7 @@ import java.util.Objects;
 import javax.net.ssl.SSLContext;
 
 /**
- * A gateway: git, NBD and the JSON API in front of the namespaces. It stores only queued audit
+ * A gateway: git over HTTP and SSH, NBD and the JSON API in front of the namespaces. It stores only queued audit
  * events.
  */
 public final class GatewayNode implements Closeable {
@@ -154,6 +163,7 @@ public final class GatewayNode implements Closeable {
         AuditRecorder.open(directory, config.dataDirectory().resolve("audit"), clock);
     components.register(
         PeriodicTask.start("audit-forwarding", AUDIT_INTERVAL, audit::forwardEvents));
+    KeyPair sshHostKey = HostKey.deriveKeyPair(secret);
     ApiRoutes api =
         new ApiRoutes(
             client,
@@ -167,6 +177,7 @@ public final class GatewayNode implements Closeable {
             authors,
             tokens,
             new NbdEndpoint(nbdServer.getAddress(), tlsContext != null),
+            sshHostKey.getPublic(),
             clock);
     TlsWarmup warmup =
         components.register(new TlsWarmup(settings.get(Settings.GATEWAY_WARMUP_TIMEOUT)));
@@ -194,11 +205,18 @@ public final class GatewayNode implements Closeable {
         components.register(
             HttpListener.start(
                 Addresses.parse(httpAddress), tlsContext, services, MemoryBudget.PROCESS));
-    components.register(
-        () ->
-            listener.finishRequests(
-                settings.get(Settings.GATEWAY_SHUTDOWN_DELAY),
-                settings.get(Settings.GATEWAY_SHUTDOWN_TIMEOUT)));
+    SshListener sshListener =
+        startSshListener(
+            sshHostKey,
+            new UserKeys(cache, authenticator),
+            new CommandService(
+                authenticator,
+                authorizer,
+                git.createOperations(),
+                lfsTokens,
+                formatPublicUrl(httpAddress),
+                metrics.createSshObserver()));
+    components.register(() -> finishRequests(listener, sshListener));
     startWarmup(warmup, httpAddress);
     startHeartbeats(directory, topology, locator, httpAddress);
     components.register(
@@ -208,6 +226,46 @@ public final class GatewayNode implements Closeable {
         PeriodicTask.start("pending-renames", RENAME_INTERVAL, renamer::finishPendingRenames);
     // A rename survives an interruption, so a shutdown does not wait for one.
     components.register(() -> Thread.startVirtualThread(renames::close));
+  }
+
+  private @Nullable SshListener startSshListener(
+      KeyPair hostKey, UserKeys keys, CommandService commands) throws IOException {
+    if (config.sshAddress() == null) {
+      return null;
+    }
+    SshListener listener =
+        components.register(
+            SshListener.start(
+                Addresses.parse(config.sshAddress()), hostKey, keys, commands, MemoryBudget.PROCESS));
+    metrics.registerSshListener(listener);
+    return listener;
+  }
+
+  private String formatPublicUrl(String httpAddress) {
+    String configuredUrl = settings.get(Settings.GATEWAY_PUBLIC_URL);
+    if (!configuredUrl.isEmpty()) {
+      return CharMatcher.is('/').trimTrailingFrom(configuredUrl);
+    }
+    // The bind address may have a wildcard host.
+    return formatUrl(
+        HostAndPort.fromParts(
+                Addresses.parse(config.advertisedAddress()).getHost(),
+                Addresses.parse(httpAddress).getPort())
+            .toString());
+  }
+
+  private String formatUrl(String address) {
+    return (config.tlsDirectory() == null ? "http://" : "https://") + address;
+  }
+
+  private void finishRequests(HttpListener http, @Nullable SshListener ssh) {
+    Duration delay = settings.get(Settings.GATEWAY_SHUTDOWN_DELAY);
+    Duration timeout = settings.get(Settings.GATEWAY_SHUTDOWN_TIMEOUT);
+    Thread httpShutdown = Thread.startVirtualThread(() -> http.finishRequests(delay, timeout));
+    if (ssh != null) {
+      ssh.finishCommands(delay, timeout);
+    }
+    Uninterruptibles.joinUninterruptibly(httpShutdown);
   }
 
   /**
@@ -266,7 +324,7 @@ public final class GatewayNode implements Closeable {
                     .setNodeId(config.id())
                     .setAddress(config.advertisedAddress()))
             .setRole(config.role().toString())
-            .setHttpUrl((config.tlsDirectory() == null ? "http://" : "https://") + httpAddress)
+            .setHttpUrl(formatUrl(httpAddress))
             .build();
     components
         .register(

@@ -1,5 +1,6 @@
 package dev.mover.cli.cluster;
 
+import java.util.Objects;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.gateway.auth.Tokens;
 import dev.mover.protocol.GroupStatus;
@@ -122,6 +123,30 @@ public final class LocalCluster {
 
   public Path getDirectory() {
     return files.directory();
+  }
+
+  public List<URI> getSshUrls() {
+    return getNodes().stream()
+        .map(node -> node.getConfig().sshAddress())
+        .filter(Objects::nonNull)
+        .map(address -> URI.create("ssh://git@" + address))
+        .toList();
+  }
+
+  /**
+   * Gives a port to each gateway that an earlier release configured. That release refuses the
+   * field, so this does nothing during a rolling upgrade.
+   */
+  public void enableSsh() throws IOException {
+    if (getNodes().stream().anyMatch(node -> node.findProcess().isPresent())) {
+      return;
+    }
+    for (LocalNode node : getNodes()) {
+      if (node.getConfig().role() == NodeRole.GATEWAY && node.getConfig().sshAddress() == null) {
+        String address = PortAllocator.allocateAddress(files.getNodeDirectory(node.getId()));
+        node.updateConfig(config -> config.setSshAddress(address));
+      }
+    }
   }
 
   public List<URI> getGatewayUrls() {

@@ -112,7 +112,8 @@ final class NodeFactory {
     if (role == NodeRole.GATEWAY) {
       config
           .setHttpAddress(PortAllocator.allocateAddress(directory))
-          .setNbdAddress(PortAllocator.allocateAddress(directory));
+          .setNbdAddress(PortAllocator.allocateAddress(directory))
+          .setSshAddress(PortAllocator.allocateAddress(directory));
     }
     return LocalNode.create(directory, config.build());
   }

@@ -1,5 +1,6 @@
 package dev.mover.cli.command;
 
+import java.util.stream.Stream;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import dev.mover.cli.CommandSupport;
@@ -38,7 +39,7 @@ import picocli.CommandLine.Parameters;
     addMethodSubcommands = false,
     description = "Run a cluster of local processes.")
 final class ClusterCommands extends CommandSupport {
-  record ClusterStatus(List<URI> gatewayUrls, List<NodeStatus> nodes) {}
+  record ClusterStatus(List<URI> gatewayUrls, List<URI> sshUrls, List<NodeStatus> nodes) {}
 
   @Command(
       name = "up",
@@ -108,6 +109,7 @@ final class ClusterCommands extends CommandSupport {
           "--tls cannot change an existing plaintext cluster; omit the option to restart it");
     }
     updateSettings(cluster, spec.settings().getOverrides());
+    cluster.enableSsh();
     if (spareCount > 0) {
       cluster.addSpares(spareCount);
     }
@@ -121,7 +123,7 @@ final class ClusterCommands extends CommandSupport {
             + " nodes, "
             + cluster.getNamespaces().size()
             + " namespaces.\nGateways: "
-            + cluster.getGatewayUrls().stream()
+            + Stream.concat(cluster.getGatewayUrls().stream(), cluster.getSshUrls().stream())
                 .map(URI::toString)
                 .collect(Collectors.joining(" ")));
   }
@@ -261,7 +263,7 @@ final class ClusterCommands extends CommandSupport {
   }
 
   private static ClusterStatus getStatus(LocalCluster cluster) throws IOException {
-    return new ClusterStatus(cluster.getGatewayUrls(), cluster.getStatus());
+    return new ClusterStatus(cluster.getGatewayUrls(), cluster.getSshUrls(), cluster.getStatus());
   }
 
   private void printSummary(LocalCluster cluster, String summary) throws IOException {

@@ -21,6 +21,7 @@ public final class OperatorCommands implements CommandProvider {
         Map.entry("repo", RepositoryCommands.class),
         Map.entry("sweep", SweepCommands.class),
         Map.entry("token", TokenCommands.class),
+        Map.entry("ssh-key", SshKeyCommands.class),
         Map.entry("volume", VolumeCommands.class));
   }
 }

@@ -87,7 +87,7 @@ record TopologyFile(
           node.id(),
           node.replaces(),
           node.describeGroup());
-      Stream.of(node.port(), node.nbdPort())
+      Stream.of(node.port(), node.nbdPort(), node.sshPort())
           .filter(Objects::nonNull)
           .forEach(port -> claimUnique(owners, "port " + port + " on " + node.host(), node));
       claimUnique(owners, resolveDataDirectory(node) + " on " + node.host(), node);
@@ -142,6 +142,9 @@ record TopologyFile(
       config
           .setHttpAddress(formatListenAddress(node.port()))
           .setNbdAddress(formatListenAddress(node.nbdPort()));
+    }
+    if (node.sshPort() != null) {
+      config.setSshAddress(formatListenAddress(node.sshPort()));
     }
     if (node.parseRole() == NodeRole.DIRECTORY) {
       config.setClusterNamespaces(

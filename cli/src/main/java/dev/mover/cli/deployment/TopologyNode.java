@@ -25,6 +25,7 @@ record TopologyNode(
     String host,
     Integer port,
     @Nullable Integer nbdPort,
+    @Nullable Integer sshPort,
     @Nullable String dataDirectory,
     @Nullable String replaces,
     Map<String, String> labels,
@@ -57,6 +58,10 @@ record TopologyNode(
         "node %s: 'nbdPort' is required for role gateway and invalid for other roles",
         id);
     checkArgument(
+        sshPort == null || parsedRole == NodeRole.GATEWAY,
+        "node %s: only gateways can have 'sshPort'",
+        id);
+    checkArgument(
         replaces == null || isReplicated(parsedRole),
         "node %s: only storage and directory nodes can have 'replaces'",
         id);
@@ -65,7 +70,7 @@ record TopologyNode(
         "node %s: dataDirectory '%s' must be an absolute path",
         id,
         dataDirectory);
-    for (Integer value : Arrays.asList(port, nbdPort)) {
+    for (Integer value : Arrays.asList(port, nbdPort, sshPort)) {
       checkArgument(
           value == null || (value >= 1 && value <= 65535),
           "node %s: port %s must be from 1 to 65535",

@@ -1,5 +1,6 @@
 package dev.mover.gateway.api;
 
+import java.security.PublicKey;
 import dev.mover.directory.DirectoryCache;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
@@ -54,6 +55,7 @@ public record ApiRoutes(
     Authors authors,
     Tokens tokens,
     NbdEndpoint nbdEndpoint,
+    PublicKey sshHostKey,
     InstantSource clock) {
 
   public List<ApiRoute> createRoutes(GatewayMetrics metrics) {
@@ -85,6 +87,7 @@ public record ApiRoutes(
             new PlacementRoutes(directory, topology).getRoutes(),
             new NamespaceUsage(topology).getRoutes(),
             new DirectoryRoutes(directory, cache).getRoutes(),
+            new SshKeyRoutes(directory, cache, topology, sshHostKey).getRoutes(),
             new TokenRoutes(directory, cache, topology, tokens, clock).getRoutes())
         .flatMap(List::stream)
         .toList();

@@ -74,17 +74,13 @@ final class TokenRoutes {
     }
     long ttlMillis =
         parameters.getLongOrDefault("ttlMillis", 1, MAX_TTL_MILLIS, DEFAULT_TTL_MILLIS);
-    if (request.claims().issuerIds().size() >= Claims.MAX_ISSUER_COUNT) {
-      throw HttpError.refused(
-          "a token may have a chain of at most %d issuers; use an admin token closer to the one from 'token bootstrap'"
-              .formatted(Claims.MAX_ISSUER_COUNT));
-    }
+    checkIssuerCount(request.claims());
     String subject = parameters.getStringOrEmpty("subject");
     checkNoViolation(Subjects.findViolation(subject));
     Claims claims =
         request
             .claims()
-            .deriveToken(scope, resolveResource(resource), clock.millis() + ttlMillis)
+            .deriveToken(scope, resolveResource(directory, resource), clock.millis() + ttlMillis)
             .withSubject(subject);
     if (claims.hasTextFields()) {
       UpgradeCheck.checkAllNodesUpgraded(topology, "a token with a subject or a name prefix");
@@ -103,8 +99,16 @@ final class TokenRoutes {
         Strings.emptyToNull(subject));
   }
 
+  static void checkIssuerCount(Claims issuer) throws HttpError {
+    if (issuer.issuerIds().size() >= Claims.MAX_ISSUER_COUNT) {
+      throw HttpError.refused(
+          "a token may have a chain of at most %d issuers; use an admin token closer to the one from 'token bootstrap'"
+              .formatted(Claims.MAX_ISSUER_COUNT));
+    }
+  }
+
   /** Returns the {@link Claims#resourceId} for a name, 'PREFIX/*' or '*'. */
-  private String resolveResource(String resource) throws IOException {
+  static String resolveResource(DirectoryClient directory, String resource) throws IOException {
     if (resource.equals(Claims.ALL_RESOURCES)) {
       return resource;
     }
@@ -121,7 +125,7 @@ final class TokenRoutes {
     return DirectoryCalls.getResource(directory, resource).getId();
   }
 
-  private static void checkNoViolation(Optional<String> violation) throws HttpError {
+  static void checkNoViolation(Optional<String> violation) throws HttpError {
     if (violation.isPresent()) {
       throw HttpError.invalidArgument(violation.get());
     }

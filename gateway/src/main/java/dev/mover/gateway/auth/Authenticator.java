@@ -100,7 +100,8 @@ public final class Authenticator {
     return claims;
   }
 
-  private void checkLoaded() throws HttpError {
+  /** Throws until the gateway has the revocations. */
+  public void checkLoaded() throws HttpError {
     if (!catalog.isLoaded()) {
       throw catalog
           .findDirectoryLoss()

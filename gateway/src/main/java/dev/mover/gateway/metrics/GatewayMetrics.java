@@ -1,5 +1,7 @@
 package dev.mover.gateway.metrics;
 
+import dev.mover.gateway.ssh.CommandService;
+import dev.mover.gateway.ssh.SshListener;
 import com.google.common.base.Ascii;
 import dev.mover.gateway.http.HttpService;
 import dev.mover.gateway.routing.WriteObserver;
@@ -65,6 +67,21 @@ public final class GatewayMetrics {
         createHttpTimer(name, "server_error"));
   }
 
+  public CommandService.Observer createSshObserver() {
+    Timer successes = createSshTimer("success");
+    Timer clientErrors = createSshTimer("client_error");
+    Timer serverErrors = createSshTimer("server_error");
+    return (error, durationNanos) ->
+        (error == null ? successes : error.isServerError() ? serverErrors : clientErrors)
+            .record(durationNanos, TimeUnit.NANOSECONDS);
+  }
+
+  public void registerSshListener(SshListener listener) {
+    Gauge.builder("mover.ssh.connections", listener::getConnectionCount)
+        .description("Open SSH connections")
+        .register(registry);
+  }
+
   public void registerNbdServer(NbdServer server) {
     Gauge.builder("mover.nbd.connections", server::getConnectionCount)
         .description("Open NBD connections")
@@ -91,6 +108,13 @@ public final class GatewayMetrics {
   /** Returns the Prometheus text format. */
   public String scrapeMetrics() {
     return registry.scrape();
+  }
+
+  private Timer createSshTimer(String outcome) {
+    return createTimer(
+        "mover.ssh.command.duration",
+        "SSH commands, the client's time included",
+        Tags.of("outcome", outcome));
   }
 
   private Timer createHttpTimer(String service, String outcome) {

@@ -31,10 +31,10 @@ public final class GitService implements HttpService {
   private static final String UPLOAD_PACK_RESULT_TYPE = "application/x-git-upload-pack-result";
 
   /** Space for a want and a have line for each of a million refs. */
-  private static final long MAX_FETCH_REQUEST_BYTES = 128 << 20;
+  static final long MAX_FETCH_REQUEST_BYTES = 128 << 20;
 
   /** Git compresses a longer request. */
-  private static final int MAX_SMALL_FETCH_REQUEST_BYTES = 1024;
+  static final int MAX_SMALL_FETCH_REQUEST_BYTES = 1024;
 
   /** A request whose token has the scope that its service needs. */
   private record GitRequest(GitPath path, String service, Claims claims) {
@@ -76,6 +76,10 @@ public final class GitService implements HttpService {
 
   public RepositoryReader getReader() {
     return reader;
+  }
+
+  public GitOperations createOperations() {
+    return new GitOperations(router, spools, reader, pushes, limiter);
   }
 
   RequestLimiter getLimiter() {
@@ -208,7 +212,7 @@ public final class GitService implements HttpService {
         .bufferRequestBody()
         .thenCompose(
             body ->
-                expectsSmallResponse(body.toString(ISO_8859_1))
+                expectsSmallResponse(body)
                     ? readAsync(
                         exchange,
                         RequestClass.READ,
@@ -219,7 +223,8 @@ public final class GitService implements HttpService {
   }
 
   /** Selects ref listings and incremental fetches. After a wrong guess, the request is streamed. */
-  private static boolean expectsSmallResponse(String request) {
+  static boolean expectsSmallResponse(ByteString body) {
+    String request = body.toString(ISO_8859_1);
     return request.contains("command=ls-refs") || request.contains("have ");
   }
 
@@ -230,9 +235,7 @@ public final class GitService implements HttpService {
       ResourceAccess.RequestBody request) {
     exchange.setHoldDeadline(router.createHoldDeadline());
     try {
-      ByteString.Output body = ByteString.newOutput(0);
-      request.writeTo(body);
-      return router.readAsync(requestClass, repository, body.toByteString());
+      return router.readAsync(requestClass, repository, GitOperations.copyBytes(request));
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -77,6 +77,37 @@ public final class PushHandler {
     report.finishResponse();
   }
 
+  /** Serves the push that is all of {@code body}, for a transport other than HTTP. */
+  void serveStream(
+      RepositoryWriter.Client client,
+      ResourceRoute repository,
+      Claims claims,
+      InputStream body,
+      OutputStream report)
+      throws IOException {
+    try (Spool spool = spools.createSpool(repository, claims)) {
+      Optional<HttpError> refusal = receiveBody(body, /* declaredBytes= */ -1, spool);
+      if (refusal.isPresent()) {
+        RepositoryWriter.reportRefusal(spool, refusal.get(), report);
+        return;
+      }
+      long sizeBytes = spool.getSizeBytes();
+      try (MemoryReservation memory =
+          sizeBytes > MAX_MULTIPLEXED_PUSH_BYTES
+              ? null
+              : spools.getMemoryAccount(repository).tryReserve(sizeBytes)) {
+        if (memory == null) {
+          writer.forwardSpooledPush(client, repository, claims, spool, report);
+        } else {
+          ByteString content = GitOperations.copyBytes(spool);
+          RepositoryWriter.awaitResult(
+                  writer.forwardBufferedPush(client, repository, claims, content))
+              .writeTo(report);
+        }
+      }
+    }
+  }
+
   /** Serves a push that fits in a multiplexed call; see {@link HttpService#serveAsync}. */
   CompletableFuture<Optional<ByteString>> servePushAsync(
       Exchange exchange, ResourceRoute repository, Claims claims) {
@@ -101,8 +132,13 @@ public final class PushHandler {
 
   /** Reads the body to its end, and returns the reason if {@code spool} holds only a prefix. */
   Optional<HttpError> receiveBody(Exchange exchange, Spool spool) throws IOException {
-    long declaredBytes = exchange.getRequestBodyLength();
     try (InputStream body = exchange.openRequestBody()) {
+      return receiveBody(body, exchange.getRequestBodyLength(), spool);
+    }
+  }
+
+  private Optional<HttpError> receiveBody(InputStream body, long declaredBytes, Spool spool)
+      throws IOException {
       try {
         spool.readFrom(body, declaredBytes, maxPushBytes);
         return Optional.empty();
@@ -116,6 +152,5 @@ public final class PushHandler {
         }
         return Optional.of(e);
       }
-    }
   }
 }

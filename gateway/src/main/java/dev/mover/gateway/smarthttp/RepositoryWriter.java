@@ -98,10 +98,15 @@ public final class RepositoryWriter implements Closeable {
             CompletableFuture.completedFuture(
                 router.writeWithAllowance(
                     repository, GitRequests.encodePush(author, spool), allowance));
+    var _ =
+        awaitResult(
+            forwardPush(
+                client, repository, claims, PushRequest.parse(spool::openForParsing), writer, report));
+  }
+
+  static <T> T awaitResult(CompletableFuture<T> result) throws IOException {
     try {
-      forwardPush(
-              client, repository, claims, PushRequest.parse(spool::openForParsing), writer, report)
-          .join();
+      return result.join();
     } catch (CompletionException e) {
       Throwables.throwIfInstanceOf(unwrapFailure(e), IOException.class);
       throw e;

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param advertisedAddress address under which other nodes know the internal listener
  * @param httpAddress gateway only: bind address for git and the API
  * @param nbdAddress gateway only: bind address for NBD
+ * @param sshAddress gateway only: bind address for git over SSH; null for none
  * @param peers storage and directory only: the initial members of the group, this node included;
  *     for a node that joins an existing group, the current members without this node
  * @param directoryAddresses advertised addresses of the directory's members
@@ -41,6 +42,7 @@ public record NodeConfig(
     String advertisedAddress,
     @Nullable String httpAddress,
     @Nullable String nbdAddress,
+    @Nullable String sshAddress,
     List<Peer> peers,
     List<String> directoryAddresses,
     List<String> clusterNamespaces,
@@ -77,7 +79,7 @@ public record NodeConfig(
     addressOverrides = Map.copyOf(addressOverrides);
     validateLabels("labels", labels);
     labels = Map.copyOf(labels);
-    Stream.of(listenAddress, advertisedAddress, httpAddress, nbdAddress)
+    Stream.of(listenAddress, advertisedAddress, httpAddress, nbdAddress, sshAddress)
         .filter(Objects::nonNull)
         .forEach(Addresses::parse);
     directoryAddresses.forEach(Addresses::parse);
@@ -146,6 +148,7 @@ public record NodeConfig(
         .setAdvertisedAddress(advertisedAddress)
         .setHttpAddress(httpAddress)
         .setNbdAddress(nbdAddress)
+        .setSshAddress(sshAddress)
         .setPeers(peers)
         .setDirectoryAddresses(directoryAddresses)
         .setClusterNamespaces(clusterNamespaces)
@@ -167,6 +170,7 @@ public record NodeConfig(
     private @Nullable String advertisedAddress;
     private @Nullable String httpAddress;
     private @Nullable String nbdAddress;
+    private @Nullable String sshAddress;
     private List<Peer> peers = List.of();
     private List<String> directoryAddresses = List.of();
     private List<String> clusterNamespaces = List.of();
@@ -205,6 +209,11 @@ public record NodeConfig(
 
     public Builder setNbdAddress(@Nullable String nbdAddress) {
       this.nbdAddress = nbdAddress;
+      return this;
+    }
+
+    public Builder setSshAddress(@Nullable String sshAddress) {
+      this.sshAddress = sshAddress;
       return this;
     }
 
@@ -263,6 +272,7 @@ public record NodeConfig(
           Objects.requireNonNullElse(advertisedAddress, listenAddress),
           httpAddress,
           nbdAddress,
+          sshAddress,
           peers,
           directoryAddresses,
           clusterNamespaces,

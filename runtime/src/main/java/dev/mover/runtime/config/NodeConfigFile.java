@@ -22,6 +22,7 @@ record NodeConfigFile(
     @Nullable String advertisedAddress,
     @Nullable String httpAddress,
     @Nullable String nbdAddress,
+    @Nullable String sshAddress,
     @Nullable List<NodeConfig.Peer> peers,
     @Nullable List<String> directoryAddresses,
     @Nullable List<String> clusterNamespaces,
@@ -56,6 +57,7 @@ record NodeConfigFile(
             config.advertisedAddress(),
             config.httpAddress(),
             config.nbdAddress(),
+            config.sshAddress(),
             config.peers(),
             config.directoryAddresses(),
             config.clusterNamespaces(),
@@ -81,6 +83,7 @@ record NodeConfigFile(
         .setAdvertisedAddress(advertisedAddress)
         .setHttpAddress(httpAddress)
         .setNbdAddress(nbdAddress)
+        .setSshAddress(sshAddress)
         .setPeers(peers == null ? List.of() : peers)
         .setDirectoryAddresses(requireField("directoryAddresses", directoryAddresses))
         .setClusterNamespaces(clusterNamespaces == null ? List.of() : clusterNamespaces)

@@ -191,13 +191,20 @@ public final class Settings {
           "gateway.shutdownTimeout",
           "15s",
           Durations::parse,
-          "Time after that delay in which HTTP requests in progress may finish.");
+          "Time after that delay in which HTTP requests and SSH commands in progress may finish.");
   public static final Setting<Long> GATEWAY_MAX_PUSH_SIZE =
       define(
           "gateway.maxPushSize",
           "16GiB",
           Sizes::parse,
           "Largest request body of one push, and largest LFS object.");
+
+  public static final Setting<String> GATEWAY_PUBLIC_URL =
+      define(
+          "gateway.publicUrl",
+          "",
+          SettingParsers::parseOptionalUrl,
+          "The gateways' URL for the Git LFS requests of SSH users; if empty, each gateway's own.");
 
   public static final Setting<String> GATEWAY_PRE_RECEIVE_URL =
       define(

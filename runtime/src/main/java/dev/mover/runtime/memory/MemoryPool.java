@@ -12,6 +12,8 @@ import java.util.Arrays;
  */
 public enum MemoryPool {
   HTTP_CONNECTIONS(0, 40, "HTTP connections and the heads of their requests"),
+  /** Nothing waits for it. */
+  SSH_CONNECTIONS(0, 25, "buffers of SSH connections"),
   HTTP_BODIES(1, 25, "request bodies of git and API clients"),
   /** Nothing waits for it: a response that does not fit goes to the disk. */
   GIT_RESPONSES(0, 12, "packs and ref listings that a gateway withholds or caches"),

@@ -4,6 +4,7 @@ TEST_PROGRAMS=(
   mvn:maven
   git:git
   git-lfs:git-lfs
+  ssh:openssh-client
   qemu-io:qemu-utils
   nbdcopy:libnbd-bin
   fio:fio

@@ -1,36 +1,36 @@
 package dev.mover.directory;
 
-import java.util.concurrent.atomic.AtomicLong;
-import dev.mover.protocol.directory.DirectoryCommands;
 import com.google.common.collect.Iterables;
-import java.util.Collection;
-import java.util.function.Predicate;
-import dev.mover.protocol.FeatureLevel;
-import dev.mover.protocol.SshKey;
 import com.google.common.collect.Sets;
 import dev.mover.protocol.BackupReport;
 import dev.mover.protocol.BackupStatus;
 import dev.mover.protocol.DirectoryBackup.Configuration;
 import dev.mover.protocol.DirectoryCommand;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NamespaceStatus;
+import dev.mover.protocol.SshKey;
 import dev.mover.protocol.StorageReport;
 import dev.mover.protocol.TokenRevocation;
+import dev.mover.protocol.directory.DirectoryCommands;
 import dev.mover.protocol.directory.DirectoryStateMachine;
 import dev.mover.protocol.namespace.BackupState;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.service.NamespaceClient;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the directory's configuration, revocations and SSH keys in every namespace. Heartbeats carry each
- * namespace's fingerprints, so the leader sends nothing while they match. Thread-safe.
+ * Keeps the directory's configuration, revocations and SSH keys in every namespace. Heartbeats
+ * carry each namespace's fingerprints, so the leader sends nothing while they match. Thread-safe.
  */
 final class BackupReplicator {
   private static final Logger LOG = LoggerFactory.getLogger(BackupReplicator.class);
@@ -168,7 +168,11 @@ final class BackupReplicator {
       findStatus(namespace)
           .ifPresent(
               status ->
-                  entry.setStatus(status).setCurrent(isCurrent(status, configuration, current) && status.getSshKeyChecksum() == sshKeyChecksum));
+                  entry
+                      .setStatus(status)
+                      .setCurrent(
+                          isCurrent(status, configuration, current)
+                              && status.getSshKeyChecksum() == sshKeyChecksum));
     }
     return report.build();
   }

@@ -1,6 +1,5 @@
 package dev.mover.directory;
 
-import dev.mover.protocol.SshKey;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.protocol.BackupReport;
@@ -9,6 +8,7 @@ import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryResults;
 import dev.mover.protocol.RebuildReport;
 import dev.mover.protocol.RebuildRequest;
+import dev.mover.protocol.SshKey;
 import dev.mover.protocol.directory.DirectoryCommands;
 import dev.mover.runtime.concurrent.PeriodicTask;
 import java.io.Closeable;
@@ -42,9 +42,9 @@ final class BackupService implements Closeable {
   }
 
   /**
-   * Call before a committed batch is acknowledged. Returns when its revocations and SSH keys have a backup, and
-   * the available namespaces have its placement policy, the gateways that it registers and the
-   * moves that it releases or cancels.
+   * Call before a committed batch is acknowledged. Returns when its revocations and SSH keys have a
+   * backup, and the available namespaces have its placement policy, the gateways that it registers
+   * and the moves that it releases or cancels.
    */
   void recordBatch(DirectoryBatch batch, DirectoryResults results) throws IOException {
     List<String> revokedTokenIds = new ArrayList<>();

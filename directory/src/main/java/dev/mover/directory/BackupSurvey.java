@@ -1,7 +1,5 @@
 package dev.mover.directory;
 
-import dev.mover.protocol.namespace.SshKeySet;
-import dev.mover.protocol.SshKey;
 import dev.mover.protocol.DirectoryBackup;
 import dev.mover.protocol.DirectoryBackup.Configuration;
 import dev.mover.protocol.DirectoryConfiguration;
@@ -11,9 +9,11 @@ import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.protocol.ReadBackupResponse;
+import dev.mover.protocol.SshKey;
 import dev.mover.protocol.StorageReport;
 import dev.mover.protocol.directory.Namespaces;
 import dev.mover.protocol.namespace.BackupState;
+import dev.mover.protocol.namespace.SshKeySet;
 import dev.mover.rpc.service.NamespaceClient;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.config.NodeRole;

@@ -1,19 +1,19 @@
 package dev.mover.directory;
 
-import dev.mover.protocol.FeatureLevel;
-import dev.mover.protocol.ClusterView;
-import dev.mover.protocol.namespace.SshKeySet;
-import dev.mover.protocol.SshKey;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.protocol.ChangePosition;
+import dev.mover.protocol.ClusterView;
 import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.ResourceRoute;
 import dev.mover.protocol.Route;
 import dev.mover.protocol.RouteChanges;
+import dev.mover.protocol.SshKey;
 import dev.mover.protocol.directory.Resources;
+import dev.mover.protocol.namespace.SshKeySet;
 import dev.mover.rpc.RpcException;
 import dev.mover.runtime.concurrent.PeriodicTask;
 import dev.mover.runtime.time.Deadline;
@@ -29,9 +29,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A gateway's copy of every route, SSH key and token revocation, which follows the directory's change
- * stream. A hit needs no directory, so a running gateway serves through a directory outage. A miss
- * is a linearizable lookup, so a gateway serves while it is still loading. Thread-safe.
+ * A gateway's copy of every route, SSH key and token revocation, which follows the directory's
+ * change stream. A hit needs no directory, so a running gateway serves through a directory outage.
+ * A miss is a linearizable lookup, so a gateway serves while it is still loading. Thread-safe.
  *
  * <p>A cached route may be stale. That is safe, because the namespace checks the epoch of each
  * request and answers with the successor.

@@ -55,7 +55,8 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>Read every namespace's backup, and choose an epoch floor.
  *   <li>Record the floor here and then in every namespace, which fences the lost epochs.
- *   <li>Restore the revocations, the SSH keys, and the records that {@link ReconciliationPlanner} derives.
+ *   <li>Restore the revocations, the SSH keys, and the records that {@link ReconciliationPlanner}
+ *       derives.
  *   <li>Begin to serve. A rebuild first restores the drains.
  * </ol>
  *

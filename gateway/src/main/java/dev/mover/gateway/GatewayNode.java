@@ -1,15 +1,9 @@
 package dev.mover.gateway;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.common.net.HostAndPort;
 import com.google.common.base.CharMatcher;
-import org.jspecify.annotations.Nullable;
-import java.security.KeyPair;
-import dev.mover.gateway.ssh.HostKey;
-import dev.mover.gateway.ssh.CommandService;
-import dev.mover.gateway.ssh.UserKeys;
-import dev.mover.gateway.ssh.SshListener;
 import com.google.common.io.Closer;
+import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.directory.DirectoryCache;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.RevocationPoller;
@@ -40,6 +34,10 @@ import dev.mover.gateway.smarthttp.LfsTransfers;
 import dev.mover.gateway.smarthttp.PushHandler;
 import dev.mover.gateway.smarthttp.RepositoryWriter;
 import dev.mover.gateway.smarthttp.SpoolFactory;
+import dev.mover.gateway.ssh.CommandService;
+import dev.mover.gateway.ssh.HostKey;
+import dev.mover.gateway.ssh.SshListener;
+import dev.mover.gateway.ssh.UserKeys;
 import dev.mover.gateway.trace.SlowRequestLog;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.NodeHeartbeat;
@@ -57,15 +55,17 @@ import dev.mover.volume.nbd.NbdServer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.security.KeyPair;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A gateway: git over HTTP and SSH, NBD and the JSON API in front of the namespaces. It stores only queued audit
- * events.
+ * A gateway: git over HTTP and SSH, NBD and the JSON API in front of the namespaces. It stores only
+ * queued audit events.
  */
 public final class GatewayNode implements Closeable {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
@@ -236,7 +236,11 @@ public final class GatewayNode implements Closeable {
     SshListener listener =
         components.register(
             SshListener.start(
-                Addresses.parse(config.sshAddress()), hostKey, keys, commands, MemoryBudget.PROCESS));
+                Addresses.parse(config.sshAddress()),
+                hostKey,
+                keys,
+                commands,
+                MemoryBudget.PROCESS));
     metrics.registerSshListener(listener);
     return listener;
   }

@@ -1,6 +1,5 @@
 package dev.mover.cli.cluster;
 
-import java.util.Objects;
 import dev.mover.cli.api.ApiClient;
 import dev.mover.gateway.auth.Tokens;
 import dev.mover.protocol.GroupStatus;
@@ -23,6 +22,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

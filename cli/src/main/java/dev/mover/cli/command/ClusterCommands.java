@@ -1,6 +1,5 @@
 package dev.mover.cli.command;
 
-import java.util.stream.Stream;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import dev.mover.cli.CommandSupport;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

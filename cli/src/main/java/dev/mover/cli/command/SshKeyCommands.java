@@ -53,7 +53,8 @@ final class SshKeyCommands extends CommandSupport {
       throw new UsageException("--scope must be read or write, but is '" + scope + "'");
     }
     Map<String, String> request =
-        Map.of("publicKey", readKey(file), "subject", subject, "scope", scope, "resource", resource);
+        Map.of(
+            "publicKey", readKey(file), "subject", subject, "scope", scope, "resource", resource);
     getOutput().printDetails(connect().post(PATH, request));
   }
 

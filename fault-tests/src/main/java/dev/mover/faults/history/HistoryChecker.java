@@ -18,6 +18,7 @@ public final class HistoryChecker {
       new ReflogChecker(violations::add).checkCalls(resourceCalls);
       LfsChecker.checkCalls(resourceCalls, violations::add);
       PolicyChecker.checkCalls(resourceCalls, violations::add);
+      SshKeyChecker.checkCalls(resourceCalls, violations::add);
     }
     PauseChecker.checkCalls(calls, violations::add);
     CutoverChecker.checkCalls(calls, violations::add);

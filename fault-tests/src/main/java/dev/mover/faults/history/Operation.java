@@ -16,6 +16,8 @@ import java.util.Set;
   @JsonSubTypes.Type(Operation.PolicyWrite.class),
   @JsonSubTypes.Type(Operation.PolicyRead.class),
   @JsonSubTypes.Type(Operation.PolicyProbe.class),
+  @JsonSubTypes.Type(Operation.SshKeyUse.class),
+  @JsonSubTypes.Type(Operation.SshKeyRemoval.class),
   @JsonSubTypes.Type(Operation.LfsWrite.class),
   @JsonSubTypes.Type(Operation.LfsRead.class),
   @JsonSubTypes.Type(Operation.BlockWrite.class),
@@ -90,6 +92,15 @@ public sealed interface Operation {
   record PolicyProbe(
       Set<Rule> refusingRules, String program, String subject, String ref, String newId)
       implements Operation {}
+
+  /**
+   * A git command over SSH. Its outcome is REFUSED only if a key was.
+   *
+   * @param pushedId the commit that only this command pushes; empty for a fetch
+   */
+  record SshKeyUse(String keyId, String subject, String pushedId) implements Operation {}
+
+  record SshKeyRemoval(String keyId) implements Operation {}
 
   /** An upload of an LFS object. Unless it {@code isValid}, its content has another oid. */
   record LfsWrite(String oid, long sizeBytes, boolean isValid) implements Operation {}

@@ -15,6 +15,7 @@ public record Violation(Promise promise, String evidence) {
     ATOMIC_WRITES,
     COMPLETE_REFLOG,
     ENFORCED_POLICY,
+    ENFORCED_KEYS,
     COMPLETE_FEED,
     MOVES_END,
     EQUAL_REPLICAS,

@@ -321,7 +321,7 @@ final class RepositoryClient implements ResourceClient {
     return ObjectId.fromString(knownRefs.getOrDefault(ref, Operation.ABSENT_REF));
   }
 
-  private static Outcome classifyRejection(String reason) {
+  static Outcome classifyRejection(String reason) {
     if (reason.contains("may have been applied")) {
       return Outcome.UNKNOWN;
     }

@@ -36,6 +36,7 @@ public final class Workload implements Closeable {
   private static final int VOLUME_COUNT = 4;
   private static final int POLICY_REPOSITORY_COUNT = 2;
   private static final int LFS_REPOSITORY_COUNT = 2;
+  private static final int SSH_REPOSITORY_COUNT = 2;
   private static final int PRUNED_REPOSITORY_COUNT = 2;
   private static final int LIFECYCLE_NAME_COUNT = 6;
   private static final int MOVE_CLIENT_COUNT = 4;
@@ -232,6 +233,27 @@ public final class Workload implements Closeable {
       startLoop(LFS_THINK_TIME, client::writeData);
       startLoop(LFS_THINK_TIME, client::writeData);
       startLoop(PROBE_THINK_TIME, client::readData);
+      startLoop(OPERATOR_THINK_TIME, createOperator(List.of(resource.name()))::runMove);
+    }
+  }
+
+  /**
+   * Adds repositories that each have a writer over HTTP, one over SSH and an operator.
+   *
+   * @param sshUrls by gateway id
+   */
+  public void startSshClients(String prefix, Map<String, URI> sshUrls, Path directory)
+      throws IOException {
+    for (int index = 0; index < SSH_REPOSITORY_COUNT; index++) {
+      String name = "ssh-" + index;
+      Resource resource = createResource(Resource.Kind.REPOSITORY, prefix + "/" + name);
+      ResourceClient httpClient = ResourceClient.create(context.forkContext(), resource);
+      httpClient.disableLargeWrites();
+      writers.add(httpClient);
+      startLoop(OPERATOR_THINK_TIME, httpClient::writeData);
+      SshClient client =
+          new SshClient(context.forkContext(), resource, sshUrls, directory.resolve(name));
+      startLoop(PROBE_THINK_TIME, client::runStep);
       startLoop(OPERATOR_THINK_TIME, createOperator(List.of(resource.name()))::runMove);
     }
   }

@@ -91,6 +91,7 @@ final class FaultRun {
       workload.startPolicyClients(getNamePrefix(), outputDirectory);
       workload.startLfsClients(getNamePrefix());
       workload.startPruneClients(getNamePrefix());
+      workload.startSshClients(getNamePrefix(), listSshUrls(cluster.getCluster()), outputDirectory);
       ReplicaCorruptor corruptor =
           new ReplicaCorruptor(
               cluster, history, workload.listPermanentResources(), workload.getCorruptedReplicas());
@@ -255,6 +256,14 @@ final class FaultRun {
 
   private String getNamePrefix() {
     return "fault-run-" + seed;
+  }
+
+  private static Map<String, URI> listSshUrls(LocalCluster cluster) {
+    return cluster.getNodes(NodeRole.GATEWAY).stream()
+        .collect(
+            Collectors.toMap(
+                LocalNode::getId,
+                node -> URI.create("ssh://git@" + node.getConfig().sshAddress())));
   }
 
   private static Map<String, URI> listGatewayUrls(LocalCluster cluster) {

@@ -56,7 +56,7 @@ class LfsAcceptanceTest extends ConvergenceTestBase {
           "/drains",
           Map.of("namespace", "ns-1", "names", List.of(name), "maxBytesPerSecond", MIB / 4));
       for (String namespace : List.of("ns-1", "ns-2")) {
-        JsonNode leader = awaitLeader(namespace);
+        JsonNode leader = cluster.awaitLeader(namespace);
         cluster.killNodes(List.of(leader));
         pushes.awaitProgress();
         cluster.runMover("cluster", "start-node", leader.get("id").asText());
@@ -142,7 +142,7 @@ class LfsAcceptanceTest extends ConvergenceTestBase {
       }
     }
     assertThat(packs).hasSize(3);
-    Path leaderDirectory = Path.of(awaitLeader("ns-1").get("dataDirectory").asText());
+    Path leaderDirectory = Path.of(cluster.awaitLeader("ns-1").get("dataDirectory").asText());
     packs.sort(Comparator.comparing(pack -> !pack.startsWith(leaderDirectory)));
     byte[] intactPack = Files.readAllBytes(packs.getLast());
     for (Path pack : packs.subList(0, 2)) {
@@ -239,20 +239,6 @@ class LfsAcceptanceTest extends ConvergenceTestBase {
 
   private static String getLastFile(GitClient client) {
     return client.runGit("show", "--name-only", "--format=", "HEAD");
-  }
-
-  private JsonNode awaitLeader(String namespace) {
-    List<JsonNode> leaders = new ArrayList<>();
-    Polling.waitUntil(
-        namespace + " has a leader",
-        () ->
-            leaders.addAll(
-                cluster.listNodes().stream()
-                    .filter(node -> node.path("namespace").asText().equals(namespace))
-                    .filter(node -> node.get("leader").asBoolean())
-                    .limit(1)
-                    .toList()));
-    return leaders.getFirst();
   }
 
   private void awaitDeletionOfOldCopy(String name) {

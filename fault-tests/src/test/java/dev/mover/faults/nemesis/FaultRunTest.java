@@ -41,6 +41,7 @@ final class FaultRunTest {
             "BlockRead OK",
             "LfsWrite OK",
             "LfsRead OK",
+            "SshKeyUse OK",
             "FinalizeImport OK",
             "CompleteFeedRead OK");
     assertThat(report.moveCounts()).containsKey("COMPLETED");

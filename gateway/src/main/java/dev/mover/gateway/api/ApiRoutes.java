@@ -1,6 +1,5 @@
 package dev.mover.gateway.api;
 
-import java.security.PublicKey;
 import dev.mover.directory.DirectoryCache;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
@@ -38,6 +37,7 @@ import dev.mover.gateway.auth.Tokens;
 import dev.mover.gateway.metrics.GatewayMetrics;
 import dev.mover.gateway.routing.Router;
 import dev.mover.rpc.client.RpcClient;
+import java.security.PublicKey;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.stream.Stream;

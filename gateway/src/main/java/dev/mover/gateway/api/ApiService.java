@@ -98,7 +98,9 @@ public final class ApiService implements HttpService {
     }
     exchange.setTokenCheck(() -> authenticator.checkValid(claims));
     // A revocation needs no share or permit, since it may be the only way to free one.
-    boolean isRevocation = route.path().equals(TokenRoutes.REVOCATION_PATH) || route.path().equals(SshKeyRoutes.REMOVAL_PATH);
+    boolean isRevocation =
+        route.path().equals(TokenRoutes.REVOCATION_PATH)
+            || route.path().equals(SshKeyRoutes.REMOVAL_PATH);
     if (!isRevocation) {
       exchange.admitConnection(claims.tokenId());
     }

@@ -1,6 +1,5 @@
 package dev.mover.gateway.api;
 
-import dev.mover.protocol.FeatureLevel;
 import com.google.common.base.Ascii;
 import dev.mover.directory.DirectoryCache;
 import dev.mover.directory.DirectoryClient;
@@ -18,6 +17,7 @@ import dev.mover.gateway.http.HttpError;
 import dev.mover.gateway.ssh.PublicKeyFile;
 import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
+import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.SshKey;
 import dev.mover.protocol.TokenRevocation;
 import java.io.IOException;
@@ -116,7 +116,9 @@ record SshKeyRoutes(
                 () -> HttpError.notFound("no SSH key has the id or fingerprint " + selector));
     DirectoryCalls.executeOrThrow(
         directory,
-        request.createCommand().setRevokeToken(TokenRevocation.newBuilder().setTokenId(key.getId())));
+        request
+            .createCommand()
+            .setRevokeToken(TokenRevocation.newBuilder().setTokenId(key.getId())));
     cache.addRevocation(key.getId());
     return KeyView.from(key);
   }

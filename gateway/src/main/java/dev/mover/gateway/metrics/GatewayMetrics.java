@@ -1,11 +1,11 @@
 package dev.mover.gateway.metrics;
 
-import dev.mover.gateway.ssh.CommandService;
-import dev.mover.gateway.ssh.SshListener;
 import com.google.common.base.Ascii;
 import dev.mover.gateway.http.HttpService;
 import dev.mover.gateway.routing.WriteObserver;
 import dev.mover.gateway.smarthttp.RepositoryReader;
+import dev.mover.gateway.ssh.CommandService;
+import dev.mover.gateway.ssh.SshListener;
 import dev.mover.volume.nbd.NbdServer;
 import dev.mover.volume.nbd.RefusalReason;
 import io.micrometer.core.instrument.FunctionCounter;

@@ -139,18 +139,18 @@ public final class PushHandler {
 
   private Optional<HttpError> receiveBody(InputStream body, long declaredBytes, Spool spool)
       throws IOException {
-      try {
-        spool.readFrom(body, declaredBytes, maxPushBytes);
-        return Optional.empty();
-      } catch (HttpError e) {
-        if (e.getCode() == HttpError.Code.INVALID_ARGUMENT
-            || e.getCode() == HttpError.Code.UNAUTHENTICATED
-            || declaredBytes - spool.getSizeBytes() > MAX_DISCARDED_BYTES
-            || ByteStreams.exhaust(ByteStreams.limit(body, MAX_DISCARDED_BYTES))
-                == MAX_DISCARDED_BYTES) {
-          throw e;
-        }
-        return Optional.of(e);
+    try {
+      spool.readFrom(body, declaredBytes, maxPushBytes);
+      return Optional.empty();
+    } catch (HttpError e) {
+      if (e.getCode() == HttpError.Code.INVALID_ARGUMENT
+          || e.getCode() == HttpError.Code.UNAUTHENTICATED
+          || declaredBytes - spool.getSizeBytes() > MAX_DISCARDED_BYTES
+          || ByteStreams.exhaust(ByteStreams.limit(body, MAX_DISCARDED_BYTES))
+              == MAX_DISCARDED_BYTES) {
+        throw e;
       }
+      return Optional.of(e);
+    }
   }
 }

@@ -101,7 +101,12 @@ public final class RepositoryWriter implements Closeable {
     var _ =
         awaitResult(
             forwardPush(
-                client, repository, claims, PushRequest.parse(spool::openForParsing), writer, report));
+                client,
+                repository,
+                claims,
+                PushRequest.parse(spool::openForParsing),
+                writer,
+                report));
   }
 
   static <T> T awaitResult(CompletableFuture<T> result) throws IOException {

@@ -1,20 +1,20 @@
 package dev.mover.gateway.ssh;
 
-import dev.mover.gateway.http.HttpError;
-import org.apache.sshd.common.config.keys.OpenSshCertificate;
-import java.security.PublicKey;
 import dev.mover.gateway.auth.Claims;
+import dev.mover.gateway.http.HttpError;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
 import dev.mover.runtime.memory.MemoryReservation;
 import dev.mover.runtime.time.Deadline;
 import java.io.IOException;
+import java.security.PublicKey;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.sshd.common.SshConstants;
 import org.apache.sshd.common.config.keys.KeyUtils;
+import org.apache.sshd.common.config.keys.OpenSshCertificate;
 import org.apache.sshd.common.io.IoSession;
 import org.apache.sshd.common.util.Readable;
 import org.apache.sshd.server.ServerFactoryManager;
@@ -45,7 +45,8 @@ final class ClientConnection extends ServerSessionImpl {
   private @Nullable MemoryReservation memory;
   private long unauthenticatedBytes;
 
-  ClientConnection(ServerFactoryManager server, IoSession socket, UserKeys keys, MemoryBudget budget)
+  ClientConnection(
+      ServerFactoryManager server, IoSession socket, UserKeys keys, MemoryBudget budget)
       throws Exception {
     super(server, socket);
     this.keys = keys;

@@ -120,7 +120,11 @@ public record CommandService(
     Authorizer.checkScope(claims, command.scope());
     GitSession session =
         new GitSession(
-            authorizer, operations, caller, new CheckedInput(request, authenticator), request.output());
+            authorizer,
+            operations,
+            caller,
+            new CheckedInput(request, authenticator),
+            request.output());
     switch (command.program()) {
       case UPLOAD_PACK ->
           session.serveUploadPack(

@@ -34,7 +34,9 @@ final class PublicKeyFileTest {
             line + " Zoë at ssh-host",
             "# laptop\r\n\r\n  " + line.replace(' ', '\t') + "  Zoë at ssh-host \r\n\r\n",
             line.replace(' ', '\u00A0') + " Zoë at ssh-host\r",
-            "command=\"serve \\\"a, ssh-rsa b\\\"\",no-pty,No-X11-Forwarding " + line + " Zoë at ssh-host\n",
+            "command=\"serve \\\"a, ssh-rsa b\\\"\",no-pty,No-X11-Forwarding "
+                + line
+                + " Zoë at ssh-host\n",
             "---- BEGIN SSH2 PUBLIC KEY ----\r\nComment: \"Zoë at \\\r\nssh-host\"\r\n%s\r\n%s\r\n---- END SSH2 PUBLIC KEY ----\r\n"
                 .formatted(base64.substring(0, 64), base64.substring(64)));
     for (String text : texts) {
@@ -79,7 +81,8 @@ final class PublicKeyFileTest {
       StringBuilder text = new StringBuilder("restrict,command=\"a\" " + line + " comment");
       int start = random.nextInt(text.length());
       String inserted = String.valueOf("\"\\ ,\n=A/#\0-".charAt(random.nextInt(11)));
-      text.replace(start, start + random.nextInt(3), inserted.repeat(index % 100 == 0 ? 30_000 : 1));
+      text.replace(
+          start, start + random.nextInt(3), inserted.repeat(index % 100 == 0 ? 30_000 : 1));
       PublicKeyFile key;
       try {
         key = PublicKeyFile.parse(text.toString());

@@ -1,11 +1,11 @@
 package dev.mover.gateway.ssh;
 
-import java.io.FilterInputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.git.wire.PacketLines;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Random;

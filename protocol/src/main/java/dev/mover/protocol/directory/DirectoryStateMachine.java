@@ -1,7 +1,5 @@
 package dev.mover.protocol.directory;
 
-import dev.mover.protocol.namespace.SshKeySet;
-import dev.mover.protocol.SshKey;
 import static dev.mover.protocol.directory.GuardException.require;
 import static dev.mover.protocol.directory.GuardException.requireIdentifier;
 
@@ -18,8 +16,10 @@ import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.Reconciliation;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.RouteChanges;
+import dev.mover.protocol.SshKey;
 import dev.mover.protocol.SweepRecord;
 import dev.mover.protocol.TokenRevocation;
+import dev.mover.protocol.namespace.SshKeySet;
 import java.util.List;
 import java.util.Optional;
 

@@ -1,6 +1,5 @@
 package dev.mover.protocol.directory;
 
-import dev.mover.protocol.SshKey;
 import dev.mover.protocol.AuditEvent;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryResult;
@@ -12,6 +11,7 @@ import dev.mover.protocol.PlacementPolicy;
 import dev.mover.protocol.Reconciliation;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.SettledResource;
+import dev.mover.protocol.SshKey;
 import dev.mover.protocol.SweepRecord;
 import dev.mover.protocol.TokenRevocation;
 import java.util.List;

@@ -20,9 +20,9 @@ import java.util.concurrent.ConcurrentSkipListSet;
  * A namespace's backup of the directory, and the fence against an erased one. One thread writes;
  * any thread may read.
  *
- * <p>Revocations and SSH keys are only added. The configuration is replaced by a later one of the same
- * directory, or by one with a higher epoch floor, which only a rebuild sends. So an empty directory
- * cannot overwrite it.
+ * <p>Revocations and SSH keys are only added. The configuration is replaced by a later one of the
+ * same directory, or by one with a higher epoch floor, which only a rebuild sends. So an empty
+ * directory cannot overwrite it.
  */
 public final class BackupState {
   public static final Comparator<Configuration> CONFIGURATION_ORDER =

@@ -85,6 +85,7 @@ final class SshKeyTransitionsTest {
   }
 
   private static DirectoryCommand.Builder revokeId(String id) {
-    return DirectoryCommand.newBuilder().setRevokeToken(TokenRevocation.newBuilder().setTokenId(id));
+    return DirectoryCommand.newBuilder()
+        .setRevokeToken(TokenRevocation.newBuilder().setTokenId(id));
   }
 }

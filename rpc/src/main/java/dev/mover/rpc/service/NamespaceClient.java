@@ -1,7 +1,5 @@
 package dev.mover.rpc.service;
 
-import java.util.ArrayList;
-import dev.mover.protocol.SshKey;
 import com.google.common.collect.Lists;
 import com.google.protobuf.MessageLite;
 import dev.mover.protocol.CommandResult;
@@ -16,6 +14,7 @@ import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.ReadBackupRequest;
 import dev.mover.protocol.ReadBackupResponse;
+import dev.mover.protocol.SshKey;
 import dev.mover.protocol.recovery.NamespaceLeader;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcMethod;
@@ -23,6 +22,7 @@ import dev.mover.rpc.client.GroupClient;
 import dev.mover.rpc.client.RpcClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

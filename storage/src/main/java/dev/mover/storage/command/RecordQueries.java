@@ -1,12 +1,11 @@
 package dev.mover.storage.command;
 
-import dev.mover.protocol.namespace.SshKeySet;
-import dev.mover.protocol.DirectoryBackup;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyIds;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyRecords;
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.DirectoryBackup;
 import dev.mover.protocol.ListChangedCopiesRequest;
 import dev.mover.protocol.ListChangedCopiesResponse;
 import dev.mover.protocol.ListCopiesRequest;
@@ -14,6 +13,7 @@ import dev.mover.protocol.ListCopiesResponse;
 import dev.mover.protocol.ReadBackupRequest;
 import dev.mover.protocol.ReadBackupResponse;
 import dev.mover.protocol.namespace.Copies;
+import dev.mover.protocol.namespace.SshKeySet;
 import dev.mover.replication.HistoryPosition;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.concurrent.ParallelTasks;
@@ -99,7 +99,8 @@ public final class RecordQueries {
       return ReadBackupResponse.newBuilder()
           .setBackup(
               DirectoryBackup.newBuilder()
-                  .addAllSshKeys(keys.listAfter(request.getAfterSshKeyFingerprint(), MAX_PAGE_SIZE)))
+                  .addAllSshKeys(
+                      keys.listAfter(request.getAfterSshKeyFingerprint(), MAX_PAGE_SIZE)))
           .build();
     }
     return state

@@ -201,6 +201,7 @@ final class FaultInjector {
 
   private void wipeDisk(String nodeId) throws IOException {
     cluster.killNode(nodeId);
+    corruptor.corruptedReplicas().addWipedNode(nodeId);
     cluster.getDisk(nodeId).wipeData();
   }
 

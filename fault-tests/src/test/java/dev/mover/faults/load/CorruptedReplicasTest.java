@@ -18,13 +18,29 @@ final class CorruptedReplicasTest {
     assertThat(replicas.explainsDiff(createDiff(0, 0))).isFalse();
   }
 
+  @Test
+  void ignoresMissingReplicaOnlyOnWipedNode() throws IOException {
+    CorruptedReplicas replicas = new CorruptedReplicas();
+    replicas.addReplica("a", "00-1");
+    assertThat(replicas.explainsDiff(createDiff(1, 1, "MISSING"))).isFalse();
+    replicas.addWipedNode("b");
+    assertThat(replicas.explainsDiff(createDiff(1, 1, "MISSING"))).isTrue();
+    assertThat(replicas.explainsDiff(createDiff(1, 1, "MODIFIED"))).isFalse();
+    assertThat(replicas.explainsDiff(createDiff(0, 1, "MISSING"))).isFalse();
+  }
+
   private static JsonNode createDiff(int firstCount, int secondCount) throws IOException {
+    return createDiff(firstCount, secondCount, "MODIFIED");
+  }
+
+  private static JsonNode createDiff(int firstCount, int secondCount, String secondCondition)
+      throws IOException {
     String json =
         """
         {"replicas": [{"node": "a", "path": "/a/00-1", "differenceCount": %d},
-                      {"node": "b", "path": "/b/00-1", "differenceCount": %d}]}
+                      {"node": "b", "path": "/b/00-1", "differenceCount": %d, "condition": "%s"}]}
         """
-            .formatted(firstCount, secondCount);
+            .formatted(firstCount, secondCount, secondCondition);
     return new ObjectMapper().readTree(json);
   }
 }

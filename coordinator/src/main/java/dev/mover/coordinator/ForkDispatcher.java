@@ -3,7 +3,9 @@ package dev.mover.coordinator;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.mover.protocol.DirectoryQuery;
+import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.ResourceRecord;
+import dev.mover.protocol.directory.PlacementRules;
 import dev.mover.protocol.plan.ForkProcedure;
 import dev.mover.protocol.plan.Reply;
 import dev.mover.protocol.plan.Step;
@@ -85,6 +87,11 @@ final class ForkDispatcher implements Closeable {
         step = procedure.planNext()) {
       Reply reply = cluster.executor().executeStep(step.get(), procedure::createRoundRequest);
       procedure.acceptReply(reply, clock.elapsed().toMillis());
+      // The cached rules may be older than the reservation, so the directory confirms them.
+      if (isForbidden(fork, cluster.topology().getNamespaces())
+          && isForbidden(fork, cluster.directory().getClusterView().getNamespacesList())) {
+        procedure.requestAbort("a placement rule forbids its namespace");
+      }
       if (procedure.getFailure().isEmpty()) {
         delayMillis = 0;
         continue;
@@ -97,6 +104,13 @@ final class ForkDispatcher implements Closeable {
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(delayMillis));
       procedure.acceptSource(readSource(fork));
     }
+  }
+
+  private static boolean isForbidden(ResourceRecord fork, List<NamespaceStatus> namespaces) {
+    return namespaces.stream()
+        .map(NamespaceStatus::getRecord)
+        .filter(namespace -> namespace.getName().equals(fork.getRoute().getNamespace()))
+        .anyMatch(namespace -> !PlacementRules.permitsName(namespace, fork.getName()));
   }
 
   private ResourceRecord readSource(ResourceRecord fork) throws IOException {

@@ -222,6 +222,21 @@ final class ForkTest extends ForkTestBase {
   }
 
   @Test
+  void placementRuleListsAndAbortsACopyThatItForbids() throws IOException {
+    String name = createName();
+    String jobPath = startBlockedCopy(createResource(Kind.VOLUME, source, STREAMED_BYTES), name);
+
+    JsonNode rule = runMover("placement set " + name + " region=eu");
+
+    assertThat(rule.get("violations").findValuesAsText("name")).containsExactly(name);
+    assertThat(awaitCopy(jobPath, "ABORTED").get("failureReason").asText())
+        .contains("placement rule");
+    destination.clearFailpoint("storage.beforeRestore");
+    awaitNoFiles(jobPath);
+    runMover("placement delete " + name);
+  }
+
+  @Test
   void renamedVolumeKeepsItsAttachmentAndFreesItsName() throws IOException {
     TestResource volume = createResource(Kind.VOLUME, source, 4096);
     String name = createName();

@@ -19,7 +19,7 @@ import java.util.OptionalLong;
  *
  * <pre>
  * TransferRound… (its leader proposes FinishFork) → CommitCreate
- * source purged, permanent failure, or stall:  Discard → AbortCreate
+ * source purged, placement rule, permanent failure, or stall:  Discard → AbortCreate
  * </pre>
  *
  * <p>The fork's own log decides between FinishFork and Discard. The source's log takes no part, so
@@ -46,8 +46,15 @@ public final class ForkProcedure {
   /** Takes the directory's record of the source, first and after each failure. */
   public void acceptSource(ResourceRecord record) {
     source = record;
-    if (!Resources.isLive(record) && abortReason.isEmpty()) {
-      abortReason = "its source was purged or lost";
+    if (!Resources.isLive(record)) {
+      requestAbort("its source was purged or lost");
+    }
+  }
+
+  /** Has no effect on a fork that FinishFork has activated. The first {@code reason} is kept. */
+  public void requestAbort(String reason) {
+    if (abortReason.isEmpty()) {
+      abortReason = reason;
     }
   }
 

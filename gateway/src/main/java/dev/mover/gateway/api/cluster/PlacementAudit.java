@@ -44,6 +44,8 @@ public final class PlacementAudit {
     if (namespacesByName.isEmpty()) {
       return List.of();
     }
+    // Read first, because a reservation that is committed meanwhile is then listed by name.
+    readPages(DirectoryQuery.newBuilder().setResourceSubset(DirectoryQuery.Subset.RESERVED));
     for (NamespaceRecord namespace : namespacesByName.values()) {
       NamespaceStatus status = NamespaceStatus.newBuilder().setRecord(namespace).build();
       for (String prefix : new PlacementRules(List.of(status)).listPrefixes()) {

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 /**
  * Preserves an exported version that may be the only copy of writes that the cluster has lost.
  *
- * <p>A repository never drops an object, so a missing one proves a rollback, whatever its cause. A
+ * <p>Only a prune drops an object, so a missing one counts as a rollback, whatever its cause. A
  * lost write of refs alone looks like a later change, so it is assumed if the repository was
  * recovered since the export's last update, or the log of the exported copy has a new history. If
  * that history is unknown, or the repository has moved, only the refs are kept, because the
@@ -72,7 +72,7 @@ public record RollbackGuard(ExportDirectory output, Consumer<String> warnings) {
         && ((isRecovered && !next.includes(previous))
             || !source.hasObjects(Sets.difference(previous.collectIds(), next.collectIds())))) {
       warnings.accept(
-          "%s was recovered or rolled back after its last export, which may have the only copy of later pushes; that version is kept in %s"
+          "%s was recovered, rolled back or pruned after its last export, which may have the only copy of later pushes (after a prune, it holds the erased objects); that version is kept in %s"
               .formatted(
                   repository.name(), output.preserveVersion(repository, directory, previous)));
     } else if (!previous.equals(RefSnapshot.ABSENT)

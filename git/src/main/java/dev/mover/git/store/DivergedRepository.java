@@ -39,8 +39,8 @@ import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 
 /**
- * Reads a replica as stock git would. No copy ever drops an object, so the current copy holds every
- * object of the packs that the manifest lists, and only the other objects are exported.
+ * Reads a replica as stock git would. Only the objects outside the packs that the manifest lists
+ * are exported: the current copy has the others, unless a prune has erased them on purpose.
  */
 record DivergedRepository(Path directory) implements DivergedReplica {
   private static final long INDEX_SIGNATURE_AND_VERSION = 0xff744f63_00000002L;

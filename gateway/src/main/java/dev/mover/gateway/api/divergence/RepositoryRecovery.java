@@ -54,6 +54,8 @@ record RepositoryRecovery(
     implements ReplicaRecovery {
   private static final Author AUTHOR =
       Author.newBuilder().setSubject("move resolve").setIsAdmin(true).setSkipsPolicy(true).build();
+  private static final String PRUNE_HINT =
+      "; if a prune has dropped an object, push what you need from the replica's path, then discard the old copy";
   private static final Duration TRANSFER_ALLOWANCE = Duration.ofHours(1);
   private static final Pattern ADVERTISED_REF = Pattern.compile("([0-9a-f]{40}) (refs/[^\0]+)");
 
@@ -129,7 +131,8 @@ record RepositoryRecovery(
               + " cannot be saved, so the old copy is kept: "
               + PushOutcome.parseFrom(outcome).getRejectionsList().stream()
                   .map(PushOutcome.Rejection::getReason)
-                  .toList());
+                  .toList()
+              + PRUNE_HINT);
     }
     return Optional.of(new SavedView(replica.getNodeId(), prefix + "*"));
   }
@@ -180,7 +183,9 @@ record RepositoryRecovery(
                     + " is deleted; restore it, or import a replica's path under a new name and discard the old copy");
         case INVALID ->
             HttpError.refused(
-                "the objects cannot be saved, so the old copy is kept: " + e.getMessage());
+                "the objects cannot be saved, so the old copy is kept: "
+                    + e.getMessage()
+                    + PRUNE_HINT);
         case FENCED, UNAVAILABLE, NO_SPACE, UNKNOWN_OUTCOME -> e;
       };
     }

@@ -255,3 +255,18 @@ In the first, REPLACE_NODE stopped one member, and a second later KILL hit the l
 [the recovery barrier's stated limit](recovery-barrier.md), and a directory rebuild then timed out, presumably for lack of that namespace. The run reported no wrong answer, but did not reach its final read-back.
 This was first blamed on the injector, wrongly: it stops a node only after the API has answered 200 or 404. With an erased directory, the API
 [answered 404 for a running voter](bugs/k23-erased-directory-denies-member.md). That fits the run, whose logs were not kept. The product is fixed, and the injector is unchanged.
+
+## Seed 7411 failed on an error of the checker
+
+At `0bf5721f`, a run of 3 minutes with 133 faults reported five violations, all about one volume. The run had corrupted a source replica, so the move was rightly DIVERGED, and had then wiped another source member.
+The checker counted that member's missing replica as an unexplained difference, and never discarded the copy. On the restarted cluster, `move diff` showed only those two replicas, and `move resolve` completed.
+The checker now ignores a missing replica on a node that the run has wiped. One on a replacement or a rolled-back disk still fails the run.
+
+## Code that assumed that no object is dropped
+
+Scripted runs at `0bf5721f` pruned under kills, erased disks, damage, moves, copies and LFS uploads. They lost no object, and no repair restored a pruned one. Two older parts still assume that a repository keeps every object. Both keep the data.
+
+| Part | After a prune |
+|---|---|
+| `move resolve --save` sends only the objects outside the old copy's own packs | It fails with `missing necessary objects` if a changed ref needs pruned history. Sending that history too would undo the erasure |
+| `repo export` takes a missing object as proof of a rollback | It warns of a recovery, and keeps the previous version. It cannot tell the two causes apart |

@@ -65,3 +65,18 @@ And the key of an attachment's session included the size, so a reconnect after a
 The volume grew during a held move, `resize2fs` grew it from 512 MiB to 2 GiB, and all 277 files were intact after another move.
 
 The fault runs record a whole copy as one read of its source. One run of two minutes with 91 faults of 24 kinds started 53 copies, and had no violation.
+
+## Speed
+
+All measured with `bench/copies.sh` at 74defa7c, on a shared host of 32 cores with a load of 20 to 29. Twenty commands run at once, and the times include their start. The first run is that of cold nodes.
+
+| 20 copies of 49 MiB in a volume of 8 GiB | Seconds |
+|---|---|
+| `volume copy --wait` | 4.40; 2.59; 3.11 |
+| `volume create`, `attach` and `qemu-img convert` between two volumes | 7.16; 4.44; 5.49 |
+| `qemu-img convert` between local files, one replica | 0.61; 0.71; 0.65 |
+
+Three replicas at the rate of the last row would take about 2 s (extrapolated). The 92 s of the first paragraph came from another host, so they are no baseline.
+At a load of 110, one run copied a repository of 503 MiB four times in 11.1 s, against 5.4 s for four local clones with one replica.
+
+Not measured: a quiet host, separate machines, one large volume, and twenty copies in turn. A copy within a namespace still crosses the network; neither a local read nor a reflink was built.

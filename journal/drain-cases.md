@@ -204,6 +204,32 @@ These ran at once, on machines that lost three times as much processor time as t
 What stands in the way, in order: the rate of small moves while large ones run; the cold destinations' compilation; the rereading of volumes without a stamp; and the clients' p99, which no case keeps within 1.25 times plus 10 ms
 unless it was high before. The next comparison should alternate `ff5981f7` and the current commit on the same machines, for `slow-disk`, `busy-volumes` and the 400 Mbit/s links.
 
+## After the cutover in two commits, the trained cache and batched deletion
+
+Each row is one run on its own machines, so only large differences mean anything. No read-back found a lost write.
+To save ten minutes, these full-size runs gave each destination 2,000 empty repositories instead of 34,800. From `6820341d` on, nodes had the start-up cache of `MOVER_STARTUP_CACHE=server`, which takes 2 to 5 minutes to train.
+
+| Commit | Half / 90% / all switched; empty, s | Push p99 of the source; of the others, ms | CPU s | Stolen | What held it |
+|---|---|---|---|---|---|
+| `1167ec42` | 41 / 51 / 55; **76.8**, invalid | 107 → 1,435; 142 → 2,570 | 3,168 | 5% | Destinations 70% busy, a third of their JVMs' time compiling, with [pauses of up to 4.7 s](jvm-flags.md#expansion-on-busy-processors) |
+| An attempt with at least 32 moves for each destination | 64 / 79 / 84; **185**, invalid | 78 → 7,410; 84 → 285 | 3,578 | 9% | The source's leader: a TLS handshake for each read-back, single moves of busy repositories, and the flight recording. A member's stolen time passed for a saturated disk |
+| `6820341d` | 41 / 48 / 51; **65.8**, invalid | 76 → 311; 129 → 2,148 | 1,874 | 4% | The source's limit for its clients, two thirds of which went to deletion. All late requests were one client's, after the last switch |
+| `ecc26530` | 23 / 31 / 47; **49.0**, valid | 99 → 119; 107 → 141 | 1,517 | 8% | One move of 1 GiB, and the deletion of small copies |
+
+**The overloaded client** is the one that has the busy repository, which doubles its work. After a stall, or with 30% of its time stolen, its CPU use rose from 2.2 to 5.5 cores and stayed there until the backlog was gone.
+That fits a new TLS connection for each waiting request, but it was not profiled. With four clients instead of three it did not recur.
+**A mistake:** a flight recording with `settings=profile` took over a core of the source's leader, behind one lock. `perf` does not.
+
+| Commit | Case | Until empty; the limit | p99 of the source's pushes; of volume writes, ms | Stolen | Note |
+|---|---|---|---|---|---|
+| `1167ec42` | `uncapped`, 59 destinations, 2,000 pushes/s | 36.8; 7.2 s, invalid | 63 → 239; 28 → 437 | 6% | 19% of the links. rsync took 30.0 s directly and 37.9 s relayed. The three largest moves ran at 17–40 MiB/s each |
+| `0d2843d3` | `slow-member` | 76.8; 7.0 s | 1,351 → 286; 763 → 156 | 13% | Last switch after 47 s. No healthy run on these machines |
+| `0d2843d3` | `busy-volumes` | 103.6; 37.5 s, invalid | 267 → 1,243; 273 → 15,286 | 17% | A destination with a member that lost 41% of its time got 59 of the moves. Its volumes' queues of depth 8 saturate above 64 ms a request |
+| `8125d71e` | `busy-volumes` | 56.0; 34.5 s | 66 → 133; 36 → 111 | 4% | With write-back and pipelined commits. The source read 3.9 bytes per byte |
+| `8125d71e` | `full-source-short` | 9.3 s | | 3% | The others' push p99 went from 65 to 111 ms. Volumes waited up to 7.5 s, against a target of 5 |
+| `8125d71e` | 400 Mbit/s, 12 destinations | 108.6; 89.9 s | 87 → 140; 42 → 62 | 8% | 75.5% of the links, 1.12 sent per byte. Cutover delay 5.7 and 46.6 ms over 49 moves |
+| `8125d71e` | `four-drains`, on the same machines | 101–112; 92.6 s | 74 → 259; 40 → 144 | 6% | At most 1.03 times the drain alone. Cutover delay 14.5 and 863 ms |
+
 ## Mistakes in the benchmark
 
 - The first `busy-volumes` run gave the busy repository its full 100 clones a second. They take 30 MiB/s, and the leader had the link of 0.5 Gbit/s, so volume writes took 13 s before the drain. Cases with slow links now use a fifth.

@@ -55,7 +55,8 @@ final class ChannelInput implements ChannelDataReceiver {
       ByteBuffer block = blocks.peekLast();
       if (block != null && block.limit() < BLOCK_BYTES) {
         int byteCount = Math.min(end - index, BLOCK_BYTES - block.limit());
-        System.arraycopy(bytes, index, block.array(), block.arrayOffset() + block.limit(), byteCount);
+        System.arraycopy(
+            bytes, index, block.array(), block.arrayOffset() + block.limit(), byteCount);
         block.limit(block.limit() + byteCount);
         index += byteCount;
       } else if (memory.tryResize(baseBytes + (long) blocks.size() * BLOCK_BYTES)) {

@@ -68,7 +68,9 @@ The delays to a namespace that the gateway had never used fell from 96, 145 and 
 
 ## What remains
 
-- On separate machines, `busy-volumes` at `8125d71e` had a median of 13 ms over 37 moves, and one of 855 ms that the logs do not explain. The source's leader now logs the phases of a cutover above 250 ms,
+- On separate machines at `8125d71e`, the median and the slowest delay were 5.7 and 47 ms behind 400 Mbit/s (49 moves), 13 and 855 ms in `busy-volumes` (37), and 14 and 863 ms in `four-drains` (76).
+  **The two slow ones are unexplained.** Both are close to the gate's timeout of 750 ms, but no move logged a retry. A destination of `four-drains` had an election, and `busy-volumes` had none.
+  The source's leader now logs the phases of a cutover above 250 ms,
   and each fallback to `Pause`. The remainder's limit was 1 MiB then, which 5,000 block writes a second fill in 50 ms; it is now 4 MiB, which was not timed.
 - The delay is a commit and a few hops, so it follows the load of both namespaces. No sequence helps a destination whose ordinary writes are late.
 - The failing seed had no remainder. The directory and the source lost entries, the source served without the directory, and the destination then lost its `Purge`. That is the gap which [reconciliation](reconciliation.md#what-remains) lists.

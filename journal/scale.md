@@ -124,3 +124,22 @@ copies have their own. What fences a delayed command is never pruned.
 
 In the first run, an RPC server's accepting thread ended when it could not start a thread. Its process kept running and accepted
 no connection. It now closes that connection and keeps listening (`ThreadLimitTest`).
+
+## Start, idle and restart with many namespaces
+
+**The goal of 100 namespaces and 20 million resources has not been run.** These are single runs of `bench/scale/one-host.sh DIRECTORY NAMESPACES REPOSITORIES --no-drain`, with TLS, on a dedicated host with 32 cores and a limit of 32,768 threads.
+
+| Namespaces; nodes | Result |
+|---|---|
+| 100; 308 | The start reached the thread limit |
+| The same with `-XX:ActiveProcessorCount=2`, at `23deb312` | It started in 186 s, on saturated processors. Bulk creation then reached the thread limit, with 94 GiB in use |
+| 40; 128, with 325,000 empty resources, at `23deb312` | See below. No node logged an error |
+
+| Step | Measured |
+|---|---|
+| Start; bulk creation | 44 s; 51 s |
+| Idle cores, from 15 s after the creation: storage; directory; coordinators and gateways | 2.9; 0.41; 0.08 |
+| From SIGKILL until all are ready: the gateways; the directory; every node | 8; 9; 52 s. Each namespace then listed refs within a second |
+| Most threads | 19,165, or 150 for each node |
+
+At 6,400 creates a second, 20 million resources would take 52 minutes (extrapolated). That run needs separate machines: [the method](../docs/scale.md#method) with 100 storage hosts, and `create-empty.sh 192000` for each namespace.

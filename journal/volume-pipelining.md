@@ -55,10 +55,22 @@ One stall of a second coincided with a destination's loss of 6.5 s of processor 
 | `qemu-img compare`, s | 2.1, 1.9, 2.1 | 2.1, 2.5, 2.0 | 1.5, 0.8, 0.8 |
 | `convert -n` of an almost empty 100 GiB, s | 5.8, 6.3, 5.8 | 2.4, 2.8, 2.8 | 1.9, 1.8, 1.3 |
 
+A later series was undisturbed, but had no `qemu-nbd`:
+
+| | Before (`52035c3d`) | After (`c5c5fbc3`) |
+|---|---|---|
+| 4 KiB writes/s, depth 32, first job | 4,995, 4,967, 5,769 | 7,752, 7,156, 7,152 |
+| Depth 1 | 477, 447, 474 | 693, 678, 641 |
+| 4 KiB reads/s, depth 32, directly after the writes | 16,541, 17,652, 20,360 | 14,733, 13,668, 14,261 |
+| The same, 4 s after that job | 19,567, 20,976, 21,593 | 21,926, 20,555, 21,329 |
+| Depth 1 | 1,729, 1,727, 1,720 | 1,767, 1,856, 1,731 |
+| Sequential writes, MiB/s | 100, 195, 208 | 272, 275, 257 |
+| `qemu-img convert`; `compare`, s | 4.5, 3.4, 3.3; 2.1, 1.9, 2.0 | 3.4, 3.4, 3.4; 1.8, 1.9, 1.9 |
+
 What stands in the way:
 
-- **Depth 1 shows no clear gain,** and depth 32 is far from the 15,600 of the same hops in C. The profile is flat: no method has 2% at depth 1, where a write costs the gateway 0.6 ms and the leader 1.1 ms of CPU time.
+- **Depth 32 is 2.2 times from the same hops in C** (15,600 at the least), against a target of 1.5. Depth 1 is within 1.3 times of their 700–850. Those were measured on another, busier host. The profile is flat: no method has 2% at depth 1, where a write costs the gateway 0.6 ms and the leader 1.1 ms of CPU time.
   Completing the commit and the reply on the thread that receives the acknowledgement was not built.
-- **Short reads at depth 32 were slower,** by 10–40% here and by a quarter in a quieter run of write-back alone. They follow the writes in this benchmark, and so probably run beside their write-back. That was not confirmed.
+- **Short reads are a fifth slower directly after a burst of writes,** while the idle volume is written back, and equal afterwards.
 - **Long requests at depth 1** now read and hash their groups in parallel, **with no gain shown** for `qemu-img`. In a trace of one read of 2 MiB, the disk and the hashes took 2.4 ms, and the transfer to the gateway 4 ms,
   before the first byte left for the client. The gateway receives a whole reply first, so that it can repeat a read whose node fails.

@@ -75,11 +75,11 @@ In `ClientLatencyControllerTest` the work gets 77% of a bottleneck that only the
 ## What stands in the way
 
 - **Compilation.** In a drain's first 3–8 s the compilers use up to 2 cores of each destination host, and the p98 of a second is 50–100 ms even at the minimum rate. Afterwards it is 20–35 ms, against 20 before.
-  Busy resources move first, and their clients then run uncompiled code on the destination. A start-up cache that is trained on moves and volume writes was not tried.
+  Busy resources move first, and their clients then run uncompiled code on the destination. A node now [compiles that code when it starts](eager-compilation.md).
 - **A link that clients nearly fill.** In `slow-links-short` the leader's clients use 12 of 23 MiB/s in bursts, and its queue stood at 100 ms until the busy repository had left. The uplink's allowance for
   run-queue delay permits such a queue in `LinkAdmissionTest` too.
 - **The processors' queue may now only cost time.** With 200,000 resources on separate machines, the source's work waited in it for 30–70% of most periods, at 2.9 of 6 cores and with unaffected clients.
-  Skipping it while the clients' limit is in force was not measured.
+  Disk work [no longer waits there](small-move-rate.md).
 - **The log's preallocation** writes 16 MiB without the scheduler. On a slow disk that should stall commits with or without a drain; it was seen only in the counters.
 - A written resource has no larger share of any limit. Under `--max-bandwidth` the byte window suffices ([the scheduler](disk-scheduler.md#a-writer-under-a-bandwidth-limit)).
 - The admission tests now assert what the controller achieves, which is still less than the first controller did on its simpler model: a link's longest delay is 6.5 ms instead of 4, and a disk's p99 10–40 ms instead of 2.

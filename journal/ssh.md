@@ -60,3 +60,29 @@ The host key is derived from the cluster secret. A file would have to be copied 
 
 The library's output stream waits only for the channel's window, which the client chooses, so `ChannelOutput` waits for the socket. Reserving the input window of 2 MiB
 would allow 50 commands in a heap of 512 MiB, so `ChannelInput` charges only what is queued. A new connection displaces the oldest unauthenticated one, as in HTTP.
+Replies to requests other than data, such as keepalives, are not charged.
+
+## Beside OpenSSH
+
+Measured with `bench/ssh-transport.sh` on one otherwise idle host (32 cores of an AMD EPYC, loopback), with git 2.39.5 and OpenSSH 9.2 as the client of both servers.
+Three runs, each with a new cluster, one warm-up round for mover, and then the servers in turn. Mover writes three replicas to the same disk, and the peer one.
+Both use the key exchange `curve25519-sha256`. The history has 23,867 objects in 5.7 MiB: one commit for each file of this project.
+
+| Median (range) | OpenSSH and git | mover, SSH | mover, HTTP |
+|---|---|---|---|
+| Small push, ms | 179 (176-192) | 101 (97-109) | 40 (39-44) |
+| Small fetch, ms | 170 (164-176) | 106 (102-112) | 37 (37-44) |
+| `ls-remote`, ms | 153 (150-164) | 95 (89-105) | 23 (23-23) |
+| `ls-remote` by 16 clients, per s | 96 (92-98) | 142 (140-144) | 603 (592-627) |
+| Push of the history, s | 0.81 (0.66-0.84) | 0.53 (0.51-0.62) | 0.54 (0.47-0.56) |
+| Clone of the history, s | 0.70 (0.62-0.70) | 0.64 (0.59-0.74) | 0.40 (0.40-0.41) |
+| Push of 256 MiB, s | 2.79 (2.73-2.97) | 3.62 (3.39-4.59) | 3.72 (3.17-4.56) |
+| Clone of 256 MiB, s | 3.52 (3.39-3.95) | 3.85 (3.58-4.99) | 3.80 (3.39-3.92) |
+
+Small commands are 1.6 to 1.8 times as fast as the peer's. The large push is 1.3 times slower, as it is over HTTP, so the transport is not the cause.
+SSH adds 60 to 70 ms to a small command. That was not profiled; a delayed acknowledgment during the handshake (40 ms) is the first suspect.
+
+The first run was unfair to the peer: it stored the 16 MiB blobs loose, and searched for deltas among them in each clone (187 s on a loaded host). It now keeps the pack.
+
+A client takes its own first choice among the offered algorithms. ChaCha20-Poly1305, which the library computes in plain Java, and `sntrup761x25519` are left out as presumably slow;
+neither was measured. Clients from OpenSSH 9.0 to 9.8 therefore get no post-quantum key exchange.

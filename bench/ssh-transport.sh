@@ -6,7 +6,7 @@ USAGE="usage: ssh-transport.sh BARE_REPOSITORY [ROUND_COUNT]
 
 Each round prints one line for each server: the milliseconds of an ls-remote, a small push and a
 small fetch (means of 10), the seconds of a push and a clone of BARE_REPOSITORY and of 256 MiB of
-random data, and the ls-remote commands per second of 16 clients. Round 0 is the warm-up.
+random data, and the ls-remote commands per second of 16 clients. Round 0 warms up mover.
 All clients use the key exchange curve25519-sha256. Needs root, for a private sshd on loopback."
 [[ $# -gt 0 && "$1" != --help ]] || { echo "$USAGE" >&2 && exit 2; }
 
@@ -138,7 +138,8 @@ mkdir --parents /run/sshd
 token="$("$mover" token create --scope write --resource '*' --json | jq -r .token)"
 ssh_url="$("$mover" cluster status --json | jq -r '.sshUrls[0]')"
 http_url="$("$mover" cluster status --json | jq -r '.gatewayUrls[0]' | sed "s|//|//user:$token@|")"
-for ((round = 0; round <= ${2:-3}; round++)); do
+measure_server mover-ssh 0
+for ((round = 1; round <= ${2:-3}; round++)); do
   for server in openssh mover-ssh mover-http; do
     measure_server "$server" "$round"
   done

@@ -32,6 +32,7 @@ final class DiskFillsDuringFlushTest extends RecoveryTestBase {
       directory.startMembers();
       try (WriteLoad load = new WriteLoad(createClients(directory))) {
         load.completeWrites();
+        cluster.getFailpoints(nodeId).setAction("directory.flushDatabase", Action.BLOCK);
         fillDiskAt("directory.flushDatabase", nodeId, fileSystem, "database is reopened");
         load.completeWrites();
 
@@ -93,11 +94,10 @@ final class DiskFillsDuringFlushTest extends RecoveryTestBase {
     }
   }
 
-  /** Keeps the disk full from {@code failpoint} until the node logs {@code message}. */
+  /** Keeps the disk full from the armed {@code failpoint} until the node logs {@code message}. */
   private void fillDiskAt(
       String failpoint, String nodeId, SmallFileSystem fileSystem, String message)
       throws IOException {
-    cluster.getFailpoints(nodeId).setAction(failpoint, Action.BLOCK);
     awaitFailpoint(nodeId, failpoint);
     fileSystem.exhaustSpace();
     cluster.getFailpoints(nodeId).clearAction(failpoint);

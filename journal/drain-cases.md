@@ -230,6 +230,25 @@ That fits a new TLS connection for each waiting request, but it was not profiled
 | `8125d71e` | 400 Mbit/s, 12 destinations | 108.6; 89.9 s | 87 → 140; 42 → 62 | 8% | 75.5% of the links, 1.12 sent per byte. Cutover delay 5.7 and 46.6 ms over 49 moves |
 | `8125d71e` | `four-drains`, on the same machines | 101–112; 92.6 s | 74 → 259; 40 → 144 | 6% | At most 1.03 times the drain alone. Cutover delay 14.5 and 863 ms |
 
+### At `976d6da5`
+
+`slow-disk` took 54.1 s against a limit of 31.3, with 1.44 source reads per byte and 7% stolen. `distant` took 36.6 s against 13.5, with 9% stolen. Both were valid.
+
+The full-size run had all 34,800 empty repositories in each destination, and 73 machines. **Its sources lost 30% of their processor time, and one of them 52%.**
+It was already invalid before the drain, so it neither shows nor excludes that the larger directory or the later commits cost time.
+
+| Question | Measured |
+|---|---|
+| Until the source was empty; the limit | **93.6 s, invalid**; 10.1 s on the links, one of which gave 69 MiB/s |
+| Half / 90% / all had switched; had been deleted | 38 / 51 / 60 s; 70 / 88 / 94 s |
+| Median / p99 in ms, before → during | The source's pushes 50 / 2,061 → 45 / 1,076; the others' 30 / 2,011 → 33 / 991. Cutover delay 26 / 205 |
+| Each source, until 90% had switched | 2.4 of 8 cores and 92 MiB/s sent. Its disk was busy 72% of the time. A thread waited for a processor 33% of it, and for the disk 31% |
+| Each destination | 0.8 of 3 cores, of which 0.1 compile; 15 MiB/s received; disk busy 13% |
+| Why the last were last | Deletion needs all three members, and the slowest one's queue for disk reads was full. A small copy waited 30 s at the median |
+
+What stands in the way, from the valid run at `ecc26530`: deletion, at about 2,000 copies a second after the moves; the largest move, which ran at 23 MiB/s beside the small ones; and the first 9 s of the slow start.
+A larger window for the largest moves is written but untested, and is not in this history.
+
 ## Mistakes in the benchmark
 
 - The first `busy-volumes` run gave the busy repository its full 100 clones a second. They take 30 MiB/s, and the leader had the link of 0.5 Gbit/s, so volume writes took 13 s before the drain. Cases with slow links now use a fifth.

@@ -40,3 +40,8 @@ Which of `MemberLags` and `LateRelay` said so is unknown. Two members hold the c
 No grace period is long enough, because a restore can wait for a piece, for memory or for the scheduler before its first write fails. `fullFollowerThatIsLeftOutOfTheCopyAbortsMove` blocks that restore, and switched in every run.
 Now each member that a copy leaves out measures its disk before `Verify` (`LeftOutMembers`), in batches too. That costs a slow member's moves one round trip. The periodic reports were rejected, since they are up to a second old.
 A member that is silent for 2 s cannot be told from a dead one, so the move continues, and later moves do not wait for it.
+
+## A flush's failpoint was armed twice
+
+`DiskFillsDuringFlushTest.storageMemberRepairsTheReplica` timed out waiting for `storage.flush` in one of two full test runs. It armed that point, wrote, and armed it again, which deletes the marker of a thread that is already blocked there.
+It now arms the point once, and its assertions are unchanged.

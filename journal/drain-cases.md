@@ -247,7 +247,7 @@ It was already invalid before the drain, so it neither shows nor excludes that t
 | Why the last were last | Deletion needs all three members, and the slowest one's queue for disk reads was full. A small copy waited 30 s at the median |
 
 What stands in the way, from the valid run at `ecc26530`: deletion, at about 2,000 copies a second after the moves; the largest move, which ran at 23 MiB/s beside the small ones; and the first 9 s of the slow start.
-A larger window for the largest moves is written but untested, and is not in this history.
+A larger window for the largest moves is written but untested (`6ddf9a3c`).
 
 ## Mistakes in the benchmark
 

@@ -66,7 +66,13 @@ final class DrainReclaimer {
   }
 
   /** At least {@code retryDelayMillis} follows if this attempt keeps the copy. */
-  private record Attempt(OldCopy copy, long dueAtMillis, long retryDelayMillis) {}
+  private record Attempt(OldCopy copy, long dueAtMillis, long retryDelayMillis) {
+    /** A copy that was kept may have held up the others. */
+    boolean mayShareCalls() {
+      return retryDelayMillis == MIN_RETRY_DELAY_MILLIS
+          && SweepLanes.SizeClass.fromSize(copy.demand().sizeBytes()) == SweepLanes.SizeClass.SMALL;
+    }
+  }
 
   private final ClusterAccess cluster;
   private final SweepPolicy policy;
@@ -221,7 +227,7 @@ final class DrainReclaimer {
     OptionalLong eligibleAtMillis = OptionalLong.of(Long.MAX_VALUE);
     Stopwatch duration = Stopwatch.createStarted();
     try {
-      eligibleAtMillis = reclaimCopy(attempt.copy(), outcome);
+      eligibleAtMillis = reclaimCopy(attempt, outcome);
     } catch (IOException e) {
       LOG.debug("move_id={} cannot reclaim its old copy", attempt.copy().moveId(), e);
     } finally {
@@ -233,7 +239,8 @@ final class DrainReclaimer {
    * Returns empty if nothing remains to do. Otherwise returns when the copy becomes eligible by
    * itself, or {@link Long#MAX_VALUE}.
    */
-  private OptionalLong reclaimCopy(OldCopy copy, @Nullable MoveOutcome outcome) throws IOException {
+  private OptionalLong reclaimCopy(Attempt attempt, @Nullable MoveOutcome outcome) throws IOException {
+    OldCopy copy = attempt.copy();
     if (!ownedNamespaces.contains(copy.demand().namespace())) {
       return OptionalLong.empty();
     }
@@ -253,7 +260,9 @@ final class DrainReclaimer {
             policy,
             health,
             /* dryRun= */ false);
-    StepExecutor.runProcedure(procedure, cluster.executor()::executeStep);
+    StepExecutor executor = cluster.executor();
+    StepExecutor.runProcedure(
+        procedure, attempt.mayShareCalls() ? executor::executeSharedStep : executor::executeStep);
     procedure.getKeptCopies().stream()
         .filter(SweptCopy::getFailedCheck)
         .forEach(

@@ -41,12 +41,14 @@ final class StepExecutor {
   private final StorageClient storage;
   private final RequestBatcher<DirectoryCommand, DirectoryResult> directory;
   private final DirectoryClient directoryClient;
+  private final CleanupBatcher cleanupBatcher;
   private final String nodeId;
 
   StepExecutor(StorageClient storage, DirectoryClient directory, String nodeId) {
     this.storage = storage;
     directoryClient = directory;
     this.directory = new RequestBatcher<>(directory::executeAll, BATCH_INTERVAL, MAX_BATCH_SIZE);
+    cleanupBatcher = new CleanupBatcher(storage);
     this.nodeId = nodeId;
   }
 
@@ -60,10 +62,34 @@ final class StepExecutor {
 
   /** {@code roundDefaults} supplies the fields of a TransferRound request that no step has. */
   Reply executeStep(Step step, Supplier<TransferRoundRequest> roundDefaults) {
+    return runStep(step, _ -> sendStep(step, roundDefaults));
+  }
+
+  /** Like {@link #executeStep}, for the cleanup of a small copy, which may share its call. */
+  Reply executeSharedStep(Step step) {
+    return runStep(
+        step,
+        _ -> {
+          Optional<Reply> reply = cleanupBatcher.trySendStep(step);
+          return reply.isPresent()
+              ? reply.get()
+              : sendStep(step, TransferRoundRequest::getDefaultInstance);
+        });
+  }
+
+  static InspectRequest createInspection(CopyId copy) {
+    return InspectRequest.newBuilder()
+        .setCopy(copy)
+        .setDepth(InspectRequest.Depth.CONTENT)
+        .setAcceptsWalkResults(true)
+        .build();
+  }
+
+  private static Reply runStep(Step step, StepSender sender) {
     String name = step.getName();
     try {
       Failpoints.reach("coordinator.before." + name, getResourceId(step));
-      Reply reply = sendStep(step, roundDefaults);
+      Reply reply = sender.sendStep(step);
       Failpoints.reach("coordinator.after." + name, getResourceId(step));
       return reply;
     } catch (IOException e) {
@@ -131,16 +157,9 @@ final class StepExecutor {
               namespace,
               roundDefaults.get().toBuilder().setCopy(copy).setAppendOnly(true),
               Duration.ofMillis(timeoutMillis));
-      case Step.Inspect(String namespace, CopyId copy) -> {
-        InspectRequest request =
-            InspectRequest.newBuilder()
-                .setCopy(copy)
-                .setDepth(InspectRequest.Depth.CONTENT)
-                .setAcceptsWalkResults(true)
-                .build();
-        yield new Reply.InspectReply(
-            storage.callBulkMethod(namespace, StorageMethods.INSPECT, request));
-      }
+      case Step.Inspect(String namespace, CopyId copy) ->
+          new Reply.InspectReply(
+              storage.callBulkMethod(namespace, StorageMethods.INSPECT, createInspection(copy)));
       case Step.UpdateDirectory(DirectoryCommand command) ->
           new Reply.DirectoryReply(directory.sendRequest(addActor(command)));
     };

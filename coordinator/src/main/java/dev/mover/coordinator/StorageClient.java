@@ -37,6 +37,8 @@ final class StorageClient {
       Set.of(
           StorageMethods.EXECUTE,
           StorageMethods.EXECUTE_BATCH,
+          StorageMethods.RECLAIM_BATCH,
+          StorageMethods.INSPECT_BATCH,
           StorageMethods.TRANSFER_BATCH,
           StorageMethods.GET_COPIES,
           StorageMethods.TRANSFER_ROUND,

@@ -20,7 +20,6 @@ final class SweepLanes {
   record Demand(String namespace, String currentNamespace, long sizeBytes) {}
 
   /** The procedures of small copies mostly wait for commits, which they share. */
-  @VisibleForTesting
   enum SizeClass {
     SMALL(4_096),
     MEDIUM(128),

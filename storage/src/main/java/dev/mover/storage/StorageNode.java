@@ -327,7 +327,9 @@ public final class StorageNode implements Closeable {
     steps.registerExecute(commands::handleCommand);
     steps.registerExecuteBatch(commands::handleBatch);
 
+    steps.registerReclaimBatch(commands::handleReclaimBatch);
     steps.registerInspect(reports::inspectCopy);
+    steps.registerInspectBatch(reports::inspectSmallCopies);
     server.register(StorageMethods.RECONCILE, reconciliation::reconcileNamespace);
     server.register(
         StorageMethods.HAND_OVER_LEADERSHIP, new HandoverService(group, state)::handleHandover);

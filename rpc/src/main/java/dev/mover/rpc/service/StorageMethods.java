@@ -30,6 +30,8 @@ import dev.mover.protocol.TransferBatchResponse;
 import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.WriteRequest;
+import dev.mover.protocol.InspectBatchRequest;
+import dev.mover.protocol.InspectBatchResponse;
 import dev.mover.rpc.RpcMethod;
 
 /** The calls that a namespace's leader serves; storage_service.proto describes each request. */
@@ -88,6 +90,20 @@ public final class StorageMethods {
           "storage.catchUp", TransferRoundRequest.parser(), TransferRoundResponse.parser());
   public static final RpcMethod<InspectRequest, InspectResponse> INSPECT =
       new RpcMethod<>("storage.inspect", InspectRequest.parser(), InspectResponse.parser());
+
+  /** Needs feature level 4. */
+  public static final RpcMethod<InspectBatchRequest, InspectBatchResponse> INSPECT_BATCH =
+      new RpcMethod<>(
+          "storage.inspectBatch", InspectBatchRequest.parser(), InspectBatchResponse.parser());
+
+  /**
+   * Needs feature level 4. Takes Quarantines, or Reclaims whose current copies are in one upgraded
+   * namespace. A command without a result needs a call of its own.
+   */
+  public static final RpcMethod<ExecuteBatchRequest, ExecuteBatchResponse> RECLAIM_BATCH =
+      new RpcMethod<>(
+          "storage.reclaimBatch", ExecuteBatchRequest.parser(), ExecuteBatchResponse.parser());
+
   public static final RpcMethod<ReconcileRequest, ReconcileResponse> RECONCILE =
       new RpcMethod<>("storage.reconcile", ReconcileRequest.parser(), ReconcileResponse.parser());
 

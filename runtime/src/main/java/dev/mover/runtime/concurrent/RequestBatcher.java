@@ -44,6 +44,14 @@ public final class RequestBatcher<Q, R> {
 
   /** Returns the response, or throws the failure of the call that carried {@code request}. */
   public R sendRequest(Q request) throws IOException {
+    return sendRequests(List.of(request)).getFirst();
+  }
+
+  /** Like {@link #sendRequest}. One call carries all, even if that exceeds {@code maxBatchSize}. */
+  public List<R> sendRequests(List<Q> requests) throws IOException {
+    if (requests.isEmpty()) {
+      return List.of();
+    }
     Batch<Q, R> batch;
     int index;
     synchronized (this) {
@@ -52,8 +60,8 @@ public final class RequestBatcher<Q, R> {
       }
       batch = openBatch;
       index = batch.requests().size();
-      batch.requests().add(request);
-      if (index + 1 == maxBatchSize) {
+      batch.requests().addAll(requests);
+      if (batch.requests().size() >= maxBatchSize) {
         openBatch = null;
       }
     }
@@ -62,7 +70,7 @@ public final class RequestBatcher<Q, R> {
       sendBatch(batch);
     }
     try {
-      return batch.responses().join().get(index);
+      return batch.responses().join().subList(index, index + requests.size());
     } catch (CompletionException e) {
       Throwables.throwIfInstanceOf(Objects.requireNonNull(e.getCause()), IOException.class);
       throw e;

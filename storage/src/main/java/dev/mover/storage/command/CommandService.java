@@ -38,6 +38,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Objects;
+import dev.mover.rpc.service.StorageMethods;
 import java.util.concurrent.CompletableFuture;
 
 /** Proposes the commands of coordinators and gateways, adding what only the leader can know. */
@@ -107,7 +109,7 @@ public final class CommandService {
               "SUPERSEDE needs every member of the namespace to be upgraded");
       case PAUSE, RESUME, ABORT, DISCARD, SET_NAME, STORE_BACKUP -> {}
       case QUARANTINE, PURGE -> {
-        return endRetention(command);
+        return Objects.requireNonNull(endRetentions(List.of(command.build())).get(id));
       }
       case WRITE,
           RESTAGE,
@@ -194,29 +196,77 @@ public final class CommandService {
     return command;
   }
 
-  /** The guard compares wall clocks. This member's running time must also cover the retention. */
-  private CommandResult endRetention(NamespaceCommand.Builder command) throws IOException {
-    if (command.getQuarantine().getNotBeforeMillis() == 0
-        && command.getPurge().getNotBeforeMillis() == 0) {
-      return group.propose(command);
+  /** See {@link StorageMethods#RECLAIM_BATCH}. */
+  public ExecuteBatchResponse handleReclaimBatch(ExecuteBatchRequest batch) throws IOException {
+    checkValid(batch.getCommandsCount() > 0, "the batch is empty");
+    NamespaceCommand first = batch.getCommands(0);
+    List<NamespaceCommand> commands = new ArrayList<>();
+    for (NamespaceCommand request : batch.getCommandsList()) {
+      checkValid(
+          first.hasQuarantine() ? request.hasQuarantine() : request.getReclaim().hasCurrent(),
+          "a batch must have only Quarantines, or only Reclaims with a current copy");
+      commands.add(prepareCommand(request).build());
     }
-    // A new leader may not have applied the close or the Retire that the command follows.
-    group.getLog().awaitReadIndex();
+    Map<CopyId, CommandResult> results =
+        first.hasQuarantine()
+            ? endRetentions(commands)
+            : reclaims.reclaimSmallCopies(commands, first.getReclaim().getCurrent().getNamespace());
+    ExecuteBatchResponse.Builder response = ExecuteBatchResponse.newBuilder();
+    for (NamespaceCommand command : commands) {
+      ExecuteBatchResponse.Outcome.Builder outcome = response.addOutcomesBuilder();
+      Optional.ofNullable(results.get(command.getCopy())).ifPresent(outcome::setResult);
+    }
+    return response.build();
+  }
+
+  /** The guard compares wall clocks. This member's running time must also cover the retention. */
+  private Map<CopyId, CommandResult> endRetentions(List<NamespaceCommand> commands)
+      throws IOException {
+    if (commands.stream().anyMatch(CommandService::hasRetention)) {
+      // A new leader may not have applied the close or the Retire that the command follows.
+      group.getLog().awaitReadIndex();
+    }
+    Map<CopyId, CommandResult> results = new HashMap<>();
+    List<NamespaceCommand.Builder> dueCommands = new ArrayList<>();
+    for (NamespaceCommand command : commands) {
+      findRetentionRejection(command)
+          .ifPresentOrElse(
+              rejection -> results.put(command.getCopy(), rejection),
+              () -> dueCommands.add(command.toBuilder()));
+    }
+    Streams.forEachPair(
+        dueCommands.stream().map(NamespaceCommand.Builder::getCopy),
+        group.proposeAll(dueCommands).stream(),
+        results::put);
+    return results;
+  }
+
+  private Optional<CommandResult> findRetentionRejection(NamespaceCommand command)
+      throws IOException {
+    if (!hasRetention(command)) {
+      return Optional.empty();
+    }
     CopyRecord copy = state.getRecords().getRecord(command.getCopy());
     long remainingMillis =
         retentionTimers.getRemainingMillis(copy, getRetentionMillis(command, copy));
     if (remainingMillis == 0) {
-      return group.propose(command);
+      return Optional.empty();
     }
-    return CommandResult.newBuilder()
-        .setRecord(copy)
-        .setRejection(
-            "its retention counts only the running time of node %s, and ends in %d min"
-                .formatted(group.getNodeId(), Math.ceilDiv(remainingMillis, 60_000)))
-        .build();
+    return Optional.of(
+        CommandResult.newBuilder()
+            .setRecord(copy)
+            .setRejection(
+                "its retention counts only the running time of node %s, and ends in %d min"
+                    .formatted(group.getNodeId(), Math.ceilDiv(remainingMillis, 60_000)))
+            .build());
   }
 
-  private static long getRetentionMillis(NamespaceCommand.Builder command, CopyRecord copy) {
+  private static boolean hasRetention(NamespaceCommand command) {
+    return command.getQuarantine().getNotBeforeMillis() != 0
+        || command.getPurge().getNotBeforeMillis() != 0;
+  }
+
+  private static long getRetentionMillis(NamespaceCommand command, CopyRecord copy) {
     if (command.hasQuarantine()) {
       return command.getQuarantine().getNotBeforeMillis() - copy.getRetiredAtMillis();
     }

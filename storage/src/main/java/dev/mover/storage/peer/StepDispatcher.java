@@ -14,6 +14,8 @@ import dev.mover.protocol.TransferRoundRequest;
 import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.rpc.server.HandlerPool;
 import dev.mover.rpc.server.RpcServer;
+import dev.mover.protocol.InspectBatchRequest;
+import dev.mover.protocol.InspectBatchResponse;
 import dev.mover.rpc.service.StorageMethods;
 
 /**
@@ -96,6 +98,26 @@ public final class StepDispatcher {
         StorageMethods.TRANSFER_ROUND,
         _ -> transferPool,
         request -> request.getCopy().getResourceId(),
+        handler);
+  }
+
+  public void registerReclaimBatch(
+      RpcServer.Handler<ExecuteBatchRequest, ExecuteBatchResponse> handler) {
+    server.registerPooled(
+        StorageMethods.RECLAIM_BATCH,
+        _ -> reclaimPool,
+        batch ->
+            batch.getCommandsCount() == 0 ? "" : batch.getCommands(0).getCopy().getResourceId(),
+        handler);
+  }
+
+  public void registerInspectBatch(
+      RpcServer.Handler<InspectBatchRequest, InspectBatchResponse> handler) {
+    server.registerPooled(
+        StorageMethods.INSPECT_BATCH,
+        _ -> inspectionPool,
+        batch ->
+            batch.getRequestsCount() == 0 ? "" : batch.getRequests(0).getCopy().getResourceId(),
         handler);
   }
 

@@ -22,6 +22,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import dev.mover.protocol.InspectBatchRequest;
+import dev.mover.protocol.InspectBatchResponse;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Streams;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 
 /**
@@ -63,16 +69,49 @@ public final class ReportCollector {
   /** Each member first applies everything committed before the call. */
   public InspectResponse inspectCopy(InspectRequest request) throws IOException {
     group.checkLeader();
-    if (request.getDepth() != InspectRequest.Depth.LOCATION && isSmall(request.getCopy())) {
-      // A second call would cost more than each member's own walk.
-      boolean isDeleted =
-          state.getRecords().getRecord(request.getCopy()).getState() == CopyState.DELETED;
-      return (isDeleted ? deletionBatcher : checkBatcher).sendRequest(request);
+    RequestBatcher<InspectRequest, InspectResponse> batcher = findBatcher(request);
+    if (batcher != null) {
+      return batcher.sendRequest(request);
     }
     boolean isReadBack =
         request.getAcceptsWalkResults()
             && Copies.isCurrent(state.getRecords().getRecord(request.getCopy()));
     return isReadBack ? readBacks.awaitResponse(request) : inspectLargeCopy(request);
+  }
+
+  /** Like {@link #inspectCopy} for each request, but the response for a large copy is empty. */
+  public InspectBatchResponse inspectSmallCopies(InspectBatchRequest batch) throws IOException {
+    group.checkLeader();
+    ListMultimap<RequestBatcher<InspectRequest, InspectResponse>, Integer> indexesByBatcher =
+        ArrayListMultimap.create();
+    InspectBatchResponse.Builder response = InspectBatchResponse.newBuilder();
+    for (int index = 0; index < batch.getRequestsCount(); index++) {
+      response.addResponses(InspectResponse.getDefaultInstance());
+      RequestBatcher<InspectRequest, InspectResponse> batcher =
+          findBatcher(batch.getRequests(index));
+      if (batcher != null) {
+        indexesByBatcher.put(batcher, index);
+      }
+    }
+    for (RequestBatcher<InspectRequest, InspectResponse> batcher : indexesByBatcher.keySet()) {
+      List<Integer> indexes = indexesByBatcher.get(batcher);
+      Streams.forEachPair(
+          indexes.stream(),
+          batcher.sendRequests(indexes.stream().map(batch::getRequests).toList()).stream(),
+          (index, inspection) -> response.setResponses(index, inspection));
+    }
+    return response.build();
+  }
+
+  /** A second call about a small copy would cost more than each member's own walk. */
+  private @Nullable RequestBatcher<InspectRequest, InspectResponse> findBatcher(
+      InspectRequest request) {
+    if (request.getDepth() == InspectRequest.Depth.LOCATION || !isSmall(request.getCopy())) {
+      return null;
+    }
+    return state.getRecords().getRecord(request.getCopy()).getState() == CopyState.DELETED
+        ? deletionBatcher
+        : checkBatcher;
   }
 
   private InspectResponse readBackLargeCopy(InspectRequest request) throws IOException {

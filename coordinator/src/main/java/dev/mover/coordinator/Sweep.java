@@ -51,6 +51,11 @@ final class Sweep {
 
   private static final Duration DRAIN_PROGRESS_TIMEOUT = Duration.ofSeconds(1);
 
+  /** So many old copies may be waiting for the moves, and then go one batch at a time. */
+  private static final int MIN_BACKLOG_COUNT = 256;
+
+  private static final Duration BACKLOG_PROGRESS_TIMEOUT = Duration.ofSeconds(10);
+
   /** Repeated listings of the leftover copies take at most a tenth of the time. */
   private static final int LISTING_INTERVAL_FACTOR = 9;
 
@@ -179,7 +184,9 @@ final class Sweep {
       if (remainingIds.size() < pendingIds.size()) {
         sinceProgress.reset().start();
       }
-      if (remainingIds.isEmpty() || sinceProgress.elapsed().compareTo(DRAIN_PROGRESS_TIMEOUT) > 0) {
+      Duration timeout =
+          remainingIds.size() < MIN_BACKLOG_COUNT ? DRAIN_PROGRESS_TIMEOUT : BACKLOG_PROGRESS_TIMEOUT;
+      if (remainingIds.isEmpty() || sinceProgress.elapsed().compareTo(timeout) > 0) {
         return;
       }
       pendingIds = remainingIds;

@@ -36,6 +36,9 @@ public final class BackgroundScheduler {
   /** Reclaiming passes the work that has waited for less than this. */
   private static final long RECLAIM_PRIORITY_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** In the clients' limit, an old copy's check waits as long as the largest transfer. */
+  private static final long OLD_COPY_YIELD_NANOS = Duration.ofSeconds(1).toNanos();
+
   /** One write to a socket occupies the link for about this long. */
   private static final double QUANTUM_SECONDS = 0.001;
 
@@ -196,6 +199,16 @@ public final class BackgroundScheduler {
     return runReplicaWork(reads, System.nanoTime() - RECLAIM_PRIORITY_NANOS, operation);
   }
 
+  /**
+   * Like {@link #runReclaimRead}, for the check that begins the deletion of an old copy. While the
+   * clients limit the work, it yields to moves: only those take the clients away.
+   */
+  public <T> T runOldCopyRead(DiskOperation<T> operation) throws IOException {
+    long nowNanos = System.nanoTime();
+    return runReplicaWork(
+        reads, nowNanos - RECLAIM_PRIORITY_NANOS, nowNanos + OLD_COPY_YIELD_NANOS, operation);
+  }
+
   /** Like {@link #runReclaimRead}, for the unlink of one replica. */
   public <T> T runReclaimWrite(DiskOperation<T> operation) throws IOException {
     return runReplicaWork(writes, System.nanoTime() - RECLAIM_PRIORITY_NANOS, operation);
@@ -341,14 +354,20 @@ public final class BackgroundScheduler {
     if (tryUseAllowance(work)) {
       return operation.runOperation();
     }
-    admitDiskWork(queue, work, System.nanoTime());
+    admitDiskWork(queue, work);
     return runAdmittedWork(new RunningWork(queue, work, 0), operation);
   }
 
   private <T> T runReplicaWork(PacedQueue queue, long priority, DiskOperation<T> operation)
       throws IOException {
+    return runReplicaWork(queue, priority, priority, operation);
+  }
+
+  private <T> T runReplicaWork(
+      PacedQueue queue, long diskPriority, long workRatePriority, DiskOperation<T> operation)
+      throws IOException {
     Work work = Work.createMetadataWork(/* entersWindow= */ true);
-    admitDiskWork(queue, work, priority);
+    admitDiskWork(queue, work, diskPriority, workRatePriority);
     return runAdmittedWork(new RunningWork(queue, work, REPLICA_ALLOWANCE_BYTES), operation);
   }
 
@@ -379,11 +398,16 @@ public final class BackgroundScheduler {
 
   private void awaitDisk(PacedQueue queue, Work work) {
     if (!tryUseAllowance(work)) {
-      admitDiskWork(queue, work, System.nanoTime());
+      admitDiskWork(queue, work);
     }
   }
 
-  private void admitDiskWork(PacedQueue queue, Work work, long basePriority) {
+  private void admitDiskWork(PacedQueue queue, Work work) {
+    long nowNanos = System.nanoTime();
+    admitDiskWork(queue, work, nowNanos, nowNanos);
+  }
+
+  private void admitDiskWork(PacedQueue queue, Work work, long diskPriority, long workRatePriority) {
     TimeSlices.beginBackgroundWork();
     RunningWork outer = RUNNING_WORK.get();
     if (outer != null) {
@@ -391,14 +415,13 @@ public final class BackgroundScheduler {
     }
     // A cheap operation passes an expensive one that has waited for less than a second. Otherwise
     // each of the dozens of operations on a small replica would wait for the whole queue.
-    long priority =
-        basePriority
-            + Duration.ofSeconds(1).toNanos()
+    long sizePenalty =
+        Duration.ofSeconds(1).toNanos()
                 * Math.min(work.amount(), MAX_OPERATION_BYTES)
                 / MAX_OPERATION_BYTES;
     sampleRunQueue();
-    workRate.awaitAdmission(WorkRateQueue.createCharge(work), priority);
-    queue.awaitAdmission(work, priority);
+    workRate.awaitAdmission(WorkRateQueue.createCharge(work), workRatePriority + sizePenalty);
+    queue.awaitAdmission(work, diskPriority + sizePenalty);
   }
 
   /** The uplink needs the run queue's delay, whose intervals only the processors' queue ends. */

@@ -4,6 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import org.junit.jupiter.params.ParameterizedTest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class ReclaimAdmissionTest {
@@ -26,5 +34,36 @@ final class ReclaimAdmissionTest {
 
     assertThat(SCHEDULER.getDiskReads().getAdmittedAmount() - initialBytes)
         .isEqualTo(expectedAdmissionCount * readBytes);
+  }
+
+  @Test
+  void oldCopyYieldsToMovesInTheClientsLimit() throws InterruptedException {
+    WorkRateQueue limit = SCHEDULER.getWorkRate();
+    limit.setLimit(ClientLatencyController.MIN_RATE);
+    limit.awaitAdmission(Work.createCharge(64 << 20), 0);
+    List<String> order = new CopyOnWriteArrayList<>();
+    List<Thread> threads = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      threads.add(startWaiter(() -> SCHEDULER.runReplicaRead(() -> order.add("move"))));
+    }
+    threads.add(startWaiter(() -> SCHEDULER.runOldCopyRead(() -> order.add("old copy"))));
+
+    for (Thread thread : threads) {
+      do {
+        limit.setLimit(64 << 20);
+      } while (!thread.join(Duration.ofMillis(10)));
+    }
+
+    assertThat(order).hasSize(threads.size());
+    assertThat(order.getFirst()).isEqualTo("move");
+  }
+
+  /** Returns once {@code work} waits for the limit, which this renews meanwhile. */
+  private static Thread startWaiter(Callable<Boolean> work) throws InterruptedException {
+    Thread thread = Thread.ofPlatform().start(new FutureTask<>(work));
+    do {
+      SCHEDULER.getWorkRate().setLimit(ClientLatencyController.MIN_RATE);
+    } while (!thread.join(Duration.ofMillis(1)) && LockSupport.getBlocker(thread) == null);
+    return thread;
   }
 }

@@ -63,6 +63,10 @@ public final class InspectionService {
         && replicas.findReplica(request.getCopy()).isPresent();
   }
 
+  boolean isOldCopy(CopyId id) {
+    return replicas.findReplica(id).filter(replica -> replica.getRecord().hasSuccessor()).isPresent();
+  }
+
   ReplicaReport inspectReplica(InspectRequest request, Walk walk) throws IOException {
     Replica replica = replicas.findReplica(request.getCopy()).orElse(null);
     if (replica == null) {

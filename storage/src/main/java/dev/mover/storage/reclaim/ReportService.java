@@ -15,6 +15,7 @@ import dev.mover.storage.peer.ReplicaReports;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import dev.mover.runtime.background.BackgroundScheduler.DiskOperation;
 import java.util.Optional;
 
 /** Answers a leader's requests for this member's reports. */
@@ -98,8 +99,12 @@ public final class ReportService {
       return pending.get();
     }
     Walk walk = memberRequest.getWalk();
-    return inspector.readsFiles(request, walk)
-        ? BackgroundScheduler.PROCESS.runReclaimRead(() -> inspector.inspectReplica(request, walk))
-        : inspector.inspectReplica(request, walk);
+    DiskOperation<ReplicaReport> inspection = () -> inspector.inspectReplica(request, walk);
+    if (!inspector.readsFiles(request, walk)) {
+      return inspection.runOperation();
+    }
+    return inspector.isOldCopy(request.getCopy())
+        ? BackgroundScheduler.PROCESS.runOldCopyRead(inspection)
+        : BackgroundScheduler.PROCESS.runReclaimRead(inspection);
   }
 }

@@ -13,6 +13,8 @@ import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.file.FileTree;
 import dev.mover.storage.spi.SavedReplicas;
 import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -144,6 +146,7 @@ public final class ReplicaLayout {
 
   /** Keeps {@link #locateReplica} at the directory that the store uses, also after a failure. */
   private void renameReplica(CopyId id, Path path, Path target) throws IOException {
+    loadDirectory(path);
     quarantinedIds.add(id);
     Path location = path;
     try {
@@ -152,6 +155,18 @@ public final class ReplicaLayout {
       if (!location.startsWith(quarantineDirectory)) {
         quarantinedIds.remove(id);
       }
+    }
+  }
+
+  /**
+   * Linux runs one rename between directories at a time on a file system. Each updates the {@code
+   * ..} entry, so all others would wait while it reads that from the device.
+   */
+  private static void loadDirectory(Path directory) {
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
+      var _ = entries.iterator().hasNext();
+    } catch (IOException | DirectoryIteratorException e) {
+      LOG.debug("The rename or the check of {} reports this failure", directory, e);
     }
   }
 

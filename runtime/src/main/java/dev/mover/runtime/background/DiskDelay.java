@@ -12,19 +12,30 @@ import java.util.OptionalLong;
 final class DiskDelay implements DelaySignal {
   private static final double TARGET_SECONDS = 0.0015;
 
+
+  /** A request waits about this long for a processor that its hypervisor has descheduled. */
+  private static final double STOLEN_WAIT_SECONDS = 0.04;
+
   private static final int MIN_STANDING_SAMPLE_COUNT = 3;
 
   /** No idle device is slower. A saturated one may be, in every sample that the base remembers. */
   private static final long MAX_BASE_NANOS = Duration.ofMillis(15).toNanos();
 
   private final BaseDelay base;
+  private final UsageCounter stolenCounter;
+
+  /** The host's stolen time and total time at the start of the interval. */
+  private final long[] hostTimes = new long[2];
+
+  private double stolenFraction;
   private OptionalLong probeStartNanos = OptionalLong.empty();
   private long intervalStartNanos;
   private double squareSecondsSum;
   private double minSeconds = Double.POSITIVE_INFINITY;
   private int sampleCount;
 
-  DiskDelay(long nowNanos) {
+  DiskDelay(UsageCounter stolenCounter, long nowNanos) {
+    this.stolenCounter = stolenCounter;
     base = new BaseDelay(MAX_BASE_NANOS, nowNanos);
     intervalStartNanos = nowNanos;
   }
@@ -64,7 +75,18 @@ final class DiskDelay implements DelaySignal {
     sampleCount = 0;
     squareSecondsSum = 0;
     intervalStartNanos = nowNanos;
-    return Optional.of(new Delay(meanSeconds, TARGET_SECONDS, 0));
+    updateStolenFraction(seconds);
+    return Optional.of(
+        new Delay(meanSeconds, TARGET_SECONDS + stolenFraction * STOLEN_WAIT_SECONDS, 0));
+  }
+
+  /** Keeps the mean of about the last second, or that of the interval if it is higher. */
+  private void updateStolenFraction(double seconds) {
+    long[] previous = hostTimes.clone();
+    stolenCounter.readTotals(hostTimes);
+    double fraction =
+        (double) (hostTimes[0] - previous[0]) / (double) Math.max(1, hostTimes[1] - previous[1]);
+    stolenFraction = Math.max(fraction, Averages.update(stolenFraction, fraction, seconds));
   }
 
   /** Counts only the part of a stall that lies in the current interval. */

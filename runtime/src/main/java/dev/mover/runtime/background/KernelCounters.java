@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 final class KernelCounters {
   private static final Splitter FIELDS = Splitter.on(' ').omitEmptyStrings().trimResults();
   private static final Path INTERFACES_FILE = Path.of("/proc/net/dev");
+  private static final Path HOST_TIMES_FILE = Path.of("/proc/stat");
   private static final int SECTOR_BYTES = 512;
 
   // The fields of a block device's statistics: Documentation/block/stat.rst.
@@ -94,14 +95,23 @@ final class KernelCounters {
 
   /** Counts the idle time and the total time of the host's processors. */
   static UsageCounter createHostTimeCounter() {
-    return createHostTimeCounter(Path.of("/proc/stat"));
+    return createHostTimeCounter(HOST_TIMES_FILE);
   }
 
   static UsageCounter createHostTimeCounter(Path statistics) {
+    return createHostTimeCounter(statistics, IDLE_TIME_INDEX, IO_WAIT_TIME_INDEX);
+  }
+
+  /** Counts the time that a hypervisor has withheld from the processors, and their total time. */
+  static UsageCounter createStolenTimeCounter() {
+    return createHostTimeCounter(HOST_TIMES_FILE, STOLEN_TIME_INDEX);
+  }
+
+  private static UsageCounter createHostTimeCounter(Path statistics, int... indexes) {
     return totals -> {
       List<String> fields = FIELDS.splitToList(readFile(statistics).lines().findFirst().orElse(""));
       if (fields.size() > STOLEN_TIME_INDEX) {
-        totals[0] = parseField(fields, IDLE_TIME_INDEX) + parseField(fields, IO_WAIT_TIME_INDEX);
+        totals[0] = IntStream.of(indexes).mapToLong(index -> parseField(fields, index)).sum();
         totals[1] =
             IntStream.rangeClosed(1, STOLEN_TIME_INDEX)
                 .mapToLong(index -> parseField(fields, index))

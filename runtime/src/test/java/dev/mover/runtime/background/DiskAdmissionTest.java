@@ -33,7 +33,7 @@ class DiskAdmissionTest {
 
   private static final class Node {
     final SimulatedResource disk;
-    final DiskDelay delay = new DiskDelay(0);
+    final DiskDelay delay = new DiskDelay(UsageCounter.NONE, 0);
     final AdmissionController controller;
     final Queue<Long> deferredNanos = new ArrayDeque<>();
     Workload workload = Workload.TRANSFERS;
@@ -291,7 +291,7 @@ class DiskAdmissionTest {
   @Test
   void windowBoundsTheWorkInFlightUntilItsTimeout() {
     AdmissionController controller =
-        new AdmissionController(ResourceProfile.DISK, new DiskDelay(0), 0);
+        new AdmissionController(ResourceProfile.DISK, new DiskDelay(UsageCounter.NONE, 0), 0);
     int admissionCount = 0;
     for (long nowNanos = 0; nowNanos < 450_000_000; nowNanos += STEP_NANOS) {
       controller.advanceTime(nowNanos, /* hadWaiters= */ true);

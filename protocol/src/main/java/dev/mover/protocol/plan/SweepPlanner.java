@@ -320,7 +320,13 @@ record SweepPlanner(
 
   private Reclaim.Builder createReclaim() {
     Reclaim.Builder reclaim = Reclaim.newBuilder();
-    findCurrentRoute().ifPresent(reclaim::setCurrent);
+    findCurrentRoute()
+        .ifPresent(
+            route ->
+                reclaim
+                    .setCurrent(route)
+                    .setCurrentIsUpgraded(
+                        health.hasFeatureLevel(route.getNamespace(), FeatureLevel.RELEASE_0_4)));
     return reclaim;
   }
 

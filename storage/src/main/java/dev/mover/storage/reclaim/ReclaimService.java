@@ -4,7 +4,6 @@ import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
-import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.NamespaceCommand;
@@ -19,8 +18,6 @@ import dev.mover.rpc.service.StorageMethods;
 import dev.mover.storage.peer.NamespaceGroup;
 import java.io.IOException;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Gathers the evidence for Reclaim on the leader, and proposes it: first each member's report about
@@ -31,9 +28,6 @@ public final class ReclaimService {
   private final ReportCollector inspections;
   private final NamespaceLocator namespaces;
   private final SharedCalls<NamespaceCommand, CommandResult> reclaims;
-
-  /** The read-backs in these namespaces share one connection. */
-  private final Set<String> upgradedNamespaces = ConcurrentHashMap.newKeySet();
 
   public ReclaimService(
       NamespaceGroup group, ReportCollector inspections, NamespaceLocator namespaces) {
@@ -66,7 +60,7 @@ public final class ReclaimService {
     // After a handover, only the successor could use the read-back.
     group.checkLeader();
     Optional<String> defect =
-        CurrentCopyCheck.findRejection(request.getReclaim(), route -> readBackCopy(id, route));
+        CurrentCopyCheck.findRejection(request.getReclaim(), route -> readBackCopy(request, route));
     if (defect.isPresent()) {
       return createRejection(record, defect.get());
     }
@@ -88,26 +82,20 @@ public final class ReclaimService {
                 group.getStatus().members().stream().map(NodeAddress::getNodeId).toList()));
   }
 
-  private InspectResponse readBackCopy(CopyId oldCopy, Route route) throws RpcException {
+  private InspectResponse readBackCopy(NamespaceCommand reclaim, Route route) throws RpcException {
     InspectRequest request =
         InspectRequest.newBuilder()
-            .setCopy(Copies.createId(oldCopy.getResourceId(), route.getEpoch()))
+            .setCopy(Copies.createId(reclaim.getCopy().getResourceId(), route.getEpoch()))
             .setDepth(InspectRequest.Depth.CONTENT)
             .setAcceptsWalkResults(true)
             .build();
-    String namespace = route.getNamespace();
-    InspectResponse response =
-        namespaces
-            .getClient(namespace)
-            .callBulkMethod(
-                upgradedNamespaces.contains(namespace)
-                    ? StorageMethods.INSPECT.toMultiplexed()
-                    : StorageMethods.INSPECT,
-                request);
-    if (response.getFeatureLevel() >= FeatureLevel.RELEASE_0_4) {
-      upgradedNamespaces.add(namespace);
-    }
-    return response;
+    return namespaces
+        .getClient(route.getNamespace())
+        .callBulkMethod(
+            reclaim.getReclaim().getCurrentIsUpgraded()
+                ? StorageMethods.INSPECT.toMultiplexed()
+                : StorageMethods.INSPECT,
+            request);
   }
 
   private static CommandResult createRejection(CopyRecord record, String rejection) {

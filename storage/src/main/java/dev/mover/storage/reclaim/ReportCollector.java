@@ -137,7 +137,6 @@ public final class ReportCollector {
       batch.addRequestsBuilder().setRequest(request).setMinimumIndex(readIndex).setWalk(walk);
       responses.add(
           InspectResponse.newBuilder()
-              .setFeatureLevel(group.getStatus().featureLevel())
               .setConfiguredReplicaCount(group.getStatus().configuredReplicaCount())
               .setRecord(state.getRecords().getRecord(request.getCopy())));
     }

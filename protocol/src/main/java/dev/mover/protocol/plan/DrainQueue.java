@@ -29,6 +29,9 @@ final class DrainQueue {
   /** A resource with more than this fraction of the remaining bytes risks being the tail. */
   private static final double CRITICAL_SIZE_FRACTION = 1.0 / 128;
 
+  /** A resource with fewer requests is rarely written during a run, and so stays in it. */
+  private static final double MIN_SINGLE_REQUESTS_PER_SECOND = 1;
+
   private final Map<String, Candidate> candidatesById = new HashMap<>();
   private final NavigableSet<Candidate> largeCandidates =
       new TreeSet<>(
@@ -43,6 +46,7 @@ final class DrainQueue {
 
   // These may name resources that have left the queue.
   private final Deque<String> busySmallIds = new ArrayDeque<>();
+  private final Deque<String> busyRunIds = new ArrayDeque<>();
   private final Deque<String> busyLargeIds = new ArrayDeque<>();
 
   private long queuedBytes;
@@ -92,6 +96,7 @@ final class DrainQueue {
   void setRequestRates(Map<String, Double> requestRatesById) {
     this.requestRatesById = requestRatesById;
     busySmallIds.clear();
+    busyRunIds.clear();
     busyLargeIds.clear();
     requestRatesById.keySet().stream()
         .map(candidatesById::get)
@@ -102,10 +107,7 @@ final class DrainQueue {
                         (candidate.sizeBytes() + MOVE_COST_BYTES)
                             / requestRatesById.getOrDefault(candidate.resourceId(), 0.0))
                 .thenComparing(Candidate::resourceId))
-        .forEach(
-            candidate ->
-                (isSmall(candidate.sizeBytes()) ? busySmallIds : busyLargeIds)
-                    .add(candidate.resourceId()));
+        .forEach(candidate -> selectBusyIds(candidate).add(candidate.resourceId()));
   }
 
   /** Returns a small resource that is busy, or too large for a run. */
@@ -117,7 +119,8 @@ final class DrainQueue {
   }
 
   @Nullable Candidate peekRunMember() {
-    return runCandidates.isEmpty() ? null : runCandidates.getFirst();
+    Candidate busiest = peekBusy(busyRunIds);
+    return busiest != null || runCandidates.isEmpty() ? busiest : runCandidates.getFirst();
   }
 
   @Nullable Candidate peekLargest() {
@@ -154,6 +157,14 @@ final class DrainQueue {
       return runCandidates;
     }
     return isSmall(candidate.sizeBytes()) ? otherSmallCandidates : largeCandidates;
+  }
+
+  private Deque<String> selectBusyIds(Candidate candidate) {
+    if (candidate.sizeBytes() <= MAX_RUN_RESOURCE_BYTES
+        && getRequestsPerSecond(candidate) < MIN_SINGLE_REQUESTS_PER_SECOND) {
+      return busyRunIds;
+    }
+    return isSmall(candidate.sizeBytes()) ? busySmallIds : busyLargeIds;
   }
 
   private @Nullable Candidate peekBusy(Deque<String> busyIds) {

@@ -93,6 +93,9 @@ public final class DrainScheduler {
   static final String NO_LABELS_REASON =
       "no open destination has the labels that a placement rule requires";
 
+  /** A move that is neither small nor bulk shares no call, and occupies threads of the source. */
+  static final int MAX_MEDIUM_MOVE_COUNT = 128;
+
   private static final int MAX_RUN_LENGTH = 64;
   private static final long MAX_RUN_BYTES = 4 << 20;
 
@@ -384,6 +387,7 @@ public final class DrainScheduler {
           : null;
     }
     if (countWindowedMoves() < window.getSize()
+        && largeCount - bulkMoveCount < MAX_MEDIUM_MOVE_COUNT
         && !(hasSmall && 2 * (largeCount - bulkMoveCount) >= window.getSize())) {
       return queue.peekLarge(largeCandidatesByMoveId.values(), maxCriticalCount);
     }
@@ -491,6 +495,7 @@ public final class DrainScheduler {
               permitted,
               ClusterHealth.listOlderNames(namespaces, drain.getNamespace()),
               new Placement(permitted.stream().map(destinations::addPendingLoad).toList()));
+      window.setDestinationCount(targets.countAvailable());
     }
     return targets;
   }

@@ -33,6 +33,12 @@ final class DrainWindow {
   /** Concurrent moves share file system syncs, which start only a few times a second. */
   private static final Duration MIN_BASE_DURATION = Duration.ofMillis(200);
 
+  /**
+   * Each destination paces its runs for its own clients. The more destinations there are, the more
+   * of a move's duration is such a wait, which no other destination's moves share.
+   */
+  private static final Duration BASE_DURATION_PER_DESTINATION = Duration.ofMillis(10);
+
   /** A smaller reduction changes the durations less than their noise does. */
   private static final double MAX_TESTED_FRACTION = 0.7;
 
@@ -40,6 +46,7 @@ final class DrainWindow {
 
   private final List<Long> durationsNanos = new ArrayList<>();
   private long baseNanos = Long.MAX_VALUE;
+  private long minBaseNanos = MIN_BASE_DURATION.toNanos();
   private @Nullable Round firstSlowRound;
   private int previousSize;
   private int roundMoveCount;
@@ -60,6 +67,12 @@ final class DrainWindow {
   void advanceTime(Duration drainAge) {
     double doublingCount = (double) drainAge.toMillis() / (double) START_DOUBLING_TIME.toMillis();
     startSize = Math.max(startSize, (int) (INITIAL_SIZE * Math.pow(2, doublingCount)));
+  }
+
+  void setDestinationCount(int destinationCount) {
+    minBaseNanos =
+        Math.max(
+            MIN_BASE_DURATION.toNanos(), destinationCount * BASE_DURATION_PER_DESTINATION.toNanos());
   }
 
   /**
@@ -91,7 +104,7 @@ final class DrainWindow {
         maxConcurrentCount <= MIN_SIZE
             ? round.medianNanos()
             : Math.min(baseNanos, round.medianNanos());
-    double targetNanos = TARGET_FACTOR * (double) Math.max(baseNanos, MIN_BASE_DURATION.toNanos());
+    double targetNanos = TARGET_FACTOR * (double) Math.max(baseNanos, minBaseNanos);
     double factor =
         Math.clamp(targetNanos / (double) round.medianNanos(), 1 / MAX_FACTOR, MAX_FACTOR);
     int precedingSize = previousSize;

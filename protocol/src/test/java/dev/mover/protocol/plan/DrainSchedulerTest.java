@@ -217,6 +217,30 @@ final class DrainSchedulerTest {
   }
 
   @Test
+  void rarelyWrittenResourcesLeaveFirstAndInRuns() {
+    setConcurrency(256);
+    setCandidates(LongStream.range(1, 1_000).toArray());
+    scheduler.setRequestRates(Map.of("700", 0.2, "800", 0.5, "900", 3.0));
+
+    List<List<DirectoryCommand>> runs = planRuns(createDestinations(2));
+
+    assertThat(runs.get(0))
+        .extracting(command -> command.getBeginMove().getResourceId())
+        .containsExactly("900");
+    assertThat(runs.get(1))
+        .extracting(command -> command.getBeginMove().getResourceId())
+        .startsWith("800", "700", "1");
+  }
+
+  @Test
+  void mediumMovesAreLimitedAlthoughBothWindowsHaveRoom() {
+    setConcurrency(Moves.DEFAULT_DRAIN_CONCURRENCY);
+    setCandidates(LongStream.range(MIB, MIB + 40_000).toArray());
+
+    assertThat(runRounds(createDestinations(59))).hasSize(DrainScheduler.MAX_MEDIUM_MOVE_COUNT);
+  }
+
+  @Test
   void windowGrowsAlthoughLongerRunsTakeLonger() {
     setConcurrency(2_048);
     setCandidates(LongStream.range(1, 30_000).toArray());

@@ -37,6 +37,16 @@ final class DrainWindowTest {
   }
 
   @Test
+  void manyDestinationsPermitTheirPacingButNotALongQueueAtTheSource() {
+    window.setDestinationCount(59);
+    runRounds(Duration.ofMillis(200), /* saturatingCount= */ 400, /* concurrency= */ 2_048);
+    assertThat(getSize()).isBetween(1_400, 2_048);
+
+    runRounds(Duration.ofMillis(200), /* saturatingCount= */ 20, /* concurrency= */ 2_048);
+    assertThat(getSize()).isLessThan(100);
+  }
+
+  @Test
   void oneSlowRoundKeepsTheSizeAndASecondReducesIt() {
     runRounds(Duration.ofMillis(200), /* saturatingCount= */ 200, /* concurrency= */ 1_024);
     int size = getSize();

@@ -13,6 +13,7 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.eclipse.jgit.api.Git;
@@ -58,6 +59,33 @@ public final class StartupTraining {
     }
   }
 
+  /**
+   * Trains the cache of {@code node run} on a drain under traffic, which another process offers.
+   * The arguments are a scratch directory, then the command line that runs {@link Main}.
+   */
+  public static final class Server {
+    private Server() {}
+
+    public static void main(String[] arguments) throws IOException, InterruptedException {
+      Settings settings = Settings.DEFAULTS.with("sweep.oldCopyRetention", "0s");
+      var _ = startCluster(arguments[0], new ClusterSpec(2, 1, 1, 3, settings, /* tls= */ true));
+      for (String namespace : List.of("ns-1", "ns-2")) {
+        runCommand(
+            arguments[0], List.of("repo", "create", "training/" + namespace, "--namespace", namespace));
+      }
+      for (List<String> step : List.of(List.of("import"), List.of("drain", "--start-drain"))) {
+        List<String> command = new ArrayList<>(List.of("bench", "shard"));
+        command.addAll(step);
+        command.addAll(List.of("--workload=training", "--concurrency=16", "--cluster", arguments[0]));
+        command.add("--manifests=" + Path.of(arguments[0], "manifests"));
+        // Late requests on a busy host fail the benchmark, but do not spoil the training.
+        var _ = runChild(arguments, command);
+      }
+      runCommand(arguments[0], List.of("drain", "finish", "ns-1"));
+      System.exit(0);
+    }
+  }
+
   private StartupTraining() {}
 
   /**
@@ -66,20 +94,8 @@ public final class StartupTraining {
    */
   public static void main(String[] arguments)
       throws IOException, GitAPIException, InterruptedException {
-    Main.configureProcess();
-    // The threads of the nodes would otherwise keep the process alive after a failure.
-    Thread.currentThread()
-        .setUncaughtExceptionHandler(
-            (_, failure) -> {
-              throw Fatal.halt("the training run failed", failure);
-            });
-    JGitEnvironment.isolateConfiguration();
     LocalCluster cluster =
-        LocalCluster.create(Path.of(arguments[0]), new ClusterSpec(2, 2, 1, 3, Settings.DEFAULTS));
-    for (LocalNode node : cluster.getNodes()) {
-      RunningNode.start(node.getConfig());
-      node.recordProcess(ProcessHandle.current());
-    }
+        startCluster(arguments[0], new ClusterSpec(2, 2, 1, 3, Settings.DEFAULTS));
     Path repository = cluster.getDirectory().resolve("repository");
     try (Git git = Git.init().setDirectory(repository.toFile()).call()) {
       git.commit().setMessage("Training").setAllowEmpty(true).call();
@@ -92,11 +108,34 @@ public final class StartupTraining {
             repository.toString(),
             "--name=training/imported",
             "--namespace=ns-1"));
-    System.exit(
-        new ProcessBuilder(List.of(arguments).subList(1, arguments.length))
-            .inheritIO()
-            .start()
-            .waitFor());
+    System.exit(runChild(arguments, List.of()));
+  }
+
+  private static LocalCluster startCluster(String directory, ClusterSpec spec) throws IOException {
+    Main.configureProcess();
+    // The threads of the nodes would otherwise keep the process alive after a failure.
+    Thread.currentThread()
+        .setUncaughtExceptionHandler(
+            (_, failure) -> {
+              throw Fatal.halt("the training run failed", failure);
+            });
+    JGitEnvironment.isolateConfiguration();
+    LocalCluster cluster = LocalCluster.create(Path.of(directory), spec);
+    for (LocalNode node : cluster.getNodes()) {
+      RunningNode.start(node.getConfig());
+      node.recordProcess(ProcessHandle.current());
+    }
+    return cluster;
+  }
+
+  /** Runs the command line after the first of {@code arguments}, and returns its exit status. */
+  private static int runChild(String[] arguments, List<String> extraArguments)
+      throws IOException, InterruptedException {
+    return new ProcessBuilder(
+            Stream.concat(Stream.of(arguments).skip(1), extraArguments.stream()).toList())
+        .inheritIO()
+        .start()
+        .waitFor();
   }
 
   private static void runCommand(String clusterDirectory, List<String> command) {

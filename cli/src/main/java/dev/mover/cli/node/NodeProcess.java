@@ -12,6 +12,7 @@ import dev.mover.runtime.failure.ThreadFailures;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.file.SystemError;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -52,6 +53,10 @@ public final class NodeProcess {
     JGitEnvironment.isolateConfiguration();
     if (config.role() == NodeRole.STORAGE || config.role() == NodeRole.GATEWAY) {
       TimeSlices.shortenAllSlices();
+    }
+    String trainedClasses = System.getProperty("mover.trainedClasses");
+    if (trainedClasses != null) {
+      TrainedClasses.initializeClasses(Path.of(trainedClasses), config.role());
     }
     RunningNode node = RunningNode.start(config);
     HeapPrefaulter.start();

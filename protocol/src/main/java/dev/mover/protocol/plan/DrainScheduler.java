@@ -406,6 +406,7 @@ public final class DrainScheduler {
               drain.getDestinationsList(),
               permitted,
               new Placement(permitted.stream().map(destinations::addPendingLoad).toList()));
+      window.setDestinationCount(targets.countAvailable());
     }
     return targets;
   }

@@ -22,8 +22,16 @@ final class DrainWindow {
    */
   static final int MIN_SIZE = 24;
 
-  /** The start also ends if its moves are long. */
-  private static final Duration START_DOUBLING_TIME = Duration.ofMillis(750);
+  /**
+   * Each destination beyond the first few raises the lowest size by one run. A destination paces
+   * its runs for its own clients, and a smaller window would then only leave the others idle.
+   */
+  static final int MIN_SIZE_PER_DESTINATION = 32;
+
+  static final int UNCOUNTED_DESTINATION_COUNT = 3;
+
+  /** The size reaches its minimum after this time, even if the first moves are long. */
+  private static final Duration START_DURATION = Duration.ofMillis(2_250);
 
   private static final double MAX_FACTOR = 2;
 
@@ -45,21 +53,28 @@ final class DrainWindow {
   private int roundMoveCount;
   private int maxConcurrentCount;
   private int size = INITIAL_SIZE;
-  private int startSize = INITIAL_SIZE;
+  private int minSize = MIN_SIZE;
+  private double startFraction;
 
   int getSize() {
-    return Math.max(size, Math.min(startSize, MIN_SIZE));
+    return Math.max(size, Math.min(getStartSize(), minSize));
   }
 
   /** Returns the limit of all moves, with those that need no room in the window. */
   int getMaxTotalCount() {
-    return Math.max(size, startSize);
+    return Math.max(size, getStartSize());
   }
 
   /** {@code drainAge} is the time since the drain has begun or changed its coordinator. */
   void advanceTime(Duration drainAge) {
-    double doublingCount = (double) drainAge.toMillis() / (double) START_DOUBLING_TIME.toMillis();
-    startSize = Math.max(startSize, (int) (INITIAL_SIZE * Math.pow(2, doublingCount)));
+    startFraction =
+        Math.max(startFraction, (double) drainAge.toMillis() / (double) START_DURATION.toMillis());
+  }
+
+  void setDestinationCount(int destinationCount) {
+    minSize =
+        Math.max(
+            MIN_SIZE, MIN_SIZE_PER_DESTINATION * (destinationCount - UNCOUNTED_DESTINATION_COUNT));
   }
 
   /**
@@ -80,6 +95,10 @@ final class DrainWindow {
     maxConcurrentCount = 0;
   }
 
+  private int getStartSize() {
+    return (int) (INITIAL_SIZE * Math.pow((double) minSize / INITIAL_SIZE, startFraction));
+  }
+
   private int computeNextSize(int usedSize) {
     if (durationsNanos.isEmpty()) {
       return (int) (MAX_FACTOR * usedSize);
@@ -88,7 +107,7 @@ final class DrainWindow {
     Round round = new Round(usedSize, Math.max(1, durationsNanos.get(durationsNanos.size() / 2)));
     // The minimum size measures the base again, in case the cluster is slow for another reason.
     baseNanos =
-        maxConcurrentCount <= MIN_SIZE
+        maxConcurrentCount <= minSize
             ? round.medianNanos()
             : Math.min(baseNanos, round.medianNanos());
     double targetNanos = TARGET_FACTOR * (double) Math.max(baseNanos, MIN_BASE_DURATION.toNanos());

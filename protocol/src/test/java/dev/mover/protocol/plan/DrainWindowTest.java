@@ -30,6 +30,21 @@ final class DrainWindowTest {
   }
 
   @Test
+  void manyDestinationsKeepOneRunEachWhileTheirPacingLengthensTheMoves() {
+    window.setDestinationCount(59);
+    int minSize = 56 * DrainWindow.MIN_SIZE_PER_DESTINATION;
+    assertThat(getSize()).isEqualTo(DrainWindow.INITIAL_SIZE);
+
+    window.advanceTime(Duration.ofSeconds(3));
+    assertThat(getSize()).isEqualTo(minSize);
+
+    for (int round = 0; round < 8; round++) {
+      runRound(Duration.ofMillis(200L << round));
+      assertThat(getSize()).isGreaterThanOrEqualTo(minSize);
+    }
+  }
+
+  @Test
   void sizeSettlesJustAboveWhatSaturatesTheNodes() {
     runRounds(Duration.ofMillis(200), /* saturatingCount= */ 60, /* concurrency= */ 256);
 

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Admits a node's background work to its disk, its uplink and its processors, so that clients and
  * the log find them without a queue. Each has a {@link PacedQueue} that measures its capacity and
  * its use, so there is nothing to tune, callers need no cost estimates, and nodes that share a
- * device or a link adapt to each other. Disk operations may nest. Thread-safe.
+ * device or a link adapt to each other. Disk operations may nest. They wait for the {@link
+ * WorkRateQueue} instead of the processors, whose queue is for long computations. Thread-safe.
  */
 public final class BackgroundScheduler {
   /** The largest disk operation. The log's writes wait behind whatever the device has queued. */
@@ -26,11 +27,6 @@ public final class BackgroundScheduler {
 
   /** Each grant needs a wake-up, which on a saturated host takes as long as a short slice. */
   private static final long URGENT_SLICE_NANOS = Duration.ofMillis(50).toNanos();
-
-  // The CPU time that a disk operation and the rest of its move or check are expected to need.
-  private static final long TRANSFER_CPU_NANOS = 50_000;
-  private static final long TRANSFER_CPU_NANOS_PER_BYTE = 2;
-  private static final long METADATA_CPU_NANOS = 500_000;
 
   // The nested operations that the admission of a small replica's read or unlink covers.
   private static final long REPLICA_ALLOWANCE_BYTES = 512 << 10;
@@ -93,6 +89,7 @@ public final class BackgroundScheduler {
 
   private volatile long lastSyncNanos = System.nanoTime() - Duration.ofDays(1).toNanos();
   private volatile long syncDurationNanos;
+  private volatile long runQueueSampleNanos = System.nanoTime();
 
   private BackgroundScheduler() {
     processors.setCounter(KernelCounters.createCpuTimeCounter());
@@ -392,14 +389,19 @@ public final class BackgroundScheduler {
             + Duration.ofSeconds(1).toNanos()
                 * Math.min(work.amount(), MAX_OPERATION_BYTES)
                 / MAX_OPERATION_BYTES;
-    runQueueDelay.sampleCurrentThread(System.nanoTime());
+    sampleRunQueue();
     workRate.awaitAdmission(WorkRateQueue.createCharge(work), priority);
-    awaitProcessor(
-        work.isMetadata()
-            ? METADATA_CPU_NANOS
-            : TRANSFER_CPU_NANOS + TRANSFER_CPU_NANOS_PER_BYTE * work.amount(),
-        basePriority);
     queue.awaitAdmission(work, priority);
+  }
+
+  /** The uplink needs the run queue's delay, whose intervals only the processors' queue ends. */
+  private void sampleRunQueue() {
+    long nowNanos = System.nanoTime();
+    runQueueDelay.sampleCurrentThread(nowNanos);
+    if (nowNanos - runQueueSampleNanos > ResourceProfile.PROCESSORS.getIntervalNanos()) {
+      runQueueSampleNanos = nowNanos;
+      var _ = processors.getStatus();
+    }
   }
 
   private void awaitProcessor(long cpuNanos, long priority) {

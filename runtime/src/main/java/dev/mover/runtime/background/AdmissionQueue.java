@@ -34,7 +34,12 @@ public abstract sealed class AdmissionQueue permits PacedQueue, WorkRateQueue {
 
   /** Returns whether work is waiting or has just been admitted, so that probes are needed. */
   public final synchronized boolean isActive() {
-    return !waiters.isEmpty() || System.nanoTime() - admissionNanos < ACTIVITY_TIMEOUT_NANOS;
+    return hasWorkSince(System.nanoTime() - ACTIVITY_TIMEOUT_NANOS);
+  }
+
+  /** Returns whether work is waiting, or has been admitted since {@code nanoTime}. */
+  public final synchronized boolean hasWorkSince(long nanoTime) {
+    return !waiters.isEmpty() || admissionNanos - nanoTime > 0;
   }
 
   /** Precedes other calls. {@code hadWaiters} describes the time since the previous call. */

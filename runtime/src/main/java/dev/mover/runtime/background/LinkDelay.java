@@ -59,6 +59,11 @@ public final class LinkDelay implements DelaySignal {
     return Arrays.stream(samplesNanos).min().orElseThrow();
   }
 
+  /** Returns whether the latest round trip was long enough to have passed through a queue. */
+  public synchronized boolean hasQueue() {
+    return samplesNanos[newestIndex] / 1e9 > computeTargetSeconds();
+  }
+
   @Override
   public double getPendingSeconds(long nowNanos) {
     return Math.max(0, getQueueNanos() / 1e9 - computeProcessorDelaySeconds());
@@ -81,8 +86,12 @@ public final class LinkDelay implements DelaySignal {
     return Optional.of(
         new Delay(
             queueNanos / 1e9,
-            MIN_TARGET_SECONDS + jitterNanos / 1e9 + computeProcessorDelaySeconds(),
+            computeTargetSeconds(),
             growthNanos / 1e9));
+  }
+
+  private double computeTargetSeconds() {
+    return MIN_TARGET_SECONDS + jitterNanos / 1e9 + computeProcessorDelaySeconds();
   }
 
   /**

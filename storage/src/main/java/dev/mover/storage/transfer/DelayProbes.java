@@ -27,6 +27,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,10 @@ public final class DelayProbes {
   private static final Duration READ_INTERVAL = Duration.ofMillis(15);
   private static final Duration WRITE_INTERVAL = Duration.ofMillis(25);
   private static final Duration IDLE_INTERVAL = Duration.ofSeconds(5);
+
+  /** One in this many intervals has a probe even without work, which measures the base delay. */
+  private static final int IDLE_PROBE_PERIOD = 8;
+
   private static final int MAX_TARGET_COUNT = 3;
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
   private static final long TARGET_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
@@ -81,38 +86,58 @@ public final class DelayProbes {
   public List<PeriodicTask> startTasks() {
     scheduler.observeDevice(dataDirectory);
     return List.of(
-        startTask("uplink-probe", scheduler.getUplink(), UPLINK_INTERVAL, this::probeUplink),
+        startTask(
+            "uplink-probe",
+            scheduler.getUplink(),
+            UPLINK_INTERVAL,
+            scheduler.getLinkDelay()::hasQueue,
+            this::probeUplink),
         startTask(
             "read-probe",
             scheduler.getDiskReads(),
             READ_INTERVAL,
+            () -> false,
             () -> scheduler.probeReads(disk::measureRead)),
         startTask(
             "write-probe",
             scheduler.getDiskWrites(),
             WRITE_INTERVAL,
+            // Writeback reaches the device long after its admission.
+            () -> true,
             () -> scheduler.probeWrites(WRITE_INTERVAL, disk::measureSync)));
   }
 
+  /** Most intervals without work have no probe, unless {@code mayHaveQueue}. */
   private static PeriodicTask startTask(
-      String name, PacedQueue queue, Duration interval, PeriodicTask.Action probe) {
+      String name,
+      PacedQueue queue,
+      Duration interval,
+      BooleanSupplier mayHaveQueue,
+      PeriodicTask.Action probe) {
     PeriodicTask task =
-        PeriodicTask.start(name, IDLE_INTERVAL, () -> probeWhileActive(queue, interval, probe));
+        PeriodicTask.start(
+            name, IDLE_INTERVAL, () -> probeWhileActive(queue, interval, mayHaveQueue, probe));
     queue.setActivityListener(task::trigger);
     return task;
   }
 
   /** Uses a platform thread: a stalled disk would block the carrier of a virtual one. */
   private static void probeWhileActive(
-      PacedQueue queue, Duration interval, PeriodicTask.Action probe) throws Exception {
+      PacedQueue queue, Duration interval, BooleanSupplier mayHaveQueue, PeriodicTask.Action probe) throws Exception {
     if (!queue.isActive()) {
       return;
     }
     FutureTask<PacedQueue> loop =
         new FutureTask<>(
             () -> {
-              while (queue.isActive()) {
-                probe.run();
+              long probeNanos = System.nanoTime();
+              for (long index = 0; queue.isActive(); index++) {
+                if (index % IDLE_PROBE_PERIOD == 0
+                    || queue.hasWorkSince(probeNanos)
+                    || mayHaveQueue.getAsBoolean()) {
+                  probeNanos = System.nanoTime();
+                  probe.run();
+                }
                 Uninterruptibles.sleepUninterruptibly(interval);
               }
               return queue;

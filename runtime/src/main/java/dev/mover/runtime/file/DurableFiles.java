@@ -329,9 +329,10 @@ public final class DurableFiles {
   /** Where the file system discards freed blocks, freeing a gigabyte at once stalls the device. */
   private static void truncateGradually(Path file) throws IOException {
     try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-      // A sparse file's size says nothing about its blocks, so the number of steps is bounded.
+      // The blocks of a sparse file may be anywhere, so the number of steps is bounded.
       long stepBytes = Math.max(TRUNCATION_STEP_BYTES, channel.size() / MAX_TRUNCATION_STEP_COUNT);
-      while (channel.size() > stepBytes) {
+      while (channel.size() > stepBytes
+          && SystemCalls.readAllocatedBytes(file) > TRUNCATION_STEP_BYTES) {
         var _ =
             BackgroundScheduler.PROCESS.runMetadataWrite(
                 () -> channel.truncate(channel.size() - stepBytes));

@@ -16,6 +16,7 @@ import java.lang.invoke.MethodHandle;
 import java.net.URLDecoder;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 
 /**
  * The system calls of 64-bit Linux that the JDK lacks. Each returns its result, or {@code -errno}.
@@ -52,7 +53,15 @@ public final class SystemCalls {
   private static final long SYS_SCHED_SETATTR = IS_ARM ? 274 : 314;
   private static final long SYS_SCHED_GETATTR = IS_ARM ? 275 : 315;
   private static final long SCHED_ATTR_BYTES = 48;
+  private static final long SCHED_NICE_OFFSET = 16;
   private static final long SCHED_RUNTIME_OFFSET = 24;
+
+  // See statx(2), whose structure is the same on every architecture.
+  private static final int AT_FDCWD = -100;
+  private static final int STATX_BLOCKS = 0x400;
+  private static final long STATX_BYTES = 256;
+  private static final long STATX_BLOCKS_OFFSET = 48;
+  private static final long STATX_BLOCK_BYTES = 512;
 
   private static final Linker LINKER = Linker.nativeLinker();
   private static final Linker.Option ERRNO = Linker.Option.captureCallState("errno");
@@ -111,6 +120,11 @@ public final class SystemCalls {
       linkFunction("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT), ERRNO);
   private static final MethodHandle STATVFS =
       linkFunction("statvfs", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS), ERRNO);
+  private static final MethodHandle STATX =
+      linkFunction(
+          "statx",
+          FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT, JAVA_INT, ADDRESS),
+          ERRNO);
   private static final MethodHandle SYSCALL =
       linkFunction(
           "syscall",
@@ -219,10 +233,25 @@ public final class SystemCalls {
 
   /** Sets a thread's time slice, and keeps its scheduling policy and its nice value. */
   public static long setTimeSlice(long threadId, long sliceNanos) {
+    return updateScheduling(
+        threadId, attributes -> attributes.set(JAVA_LONG, SCHED_RUNTIME_OFFSET, sliceNanos));
+  }
+
+  /** Sets a thread's nice value and its time slice, and keeps its scheduling policy. */
+  public static long setNiceValue(long threadId, int niceValue, long sliceNanos) {
+    return updateScheduling(
+        threadId,
+        attributes -> {
+          attributes.set(JAVA_INT, SCHED_NICE_OFFSET, niceValue);
+          attributes.set(JAVA_LONG, SCHED_RUNTIME_OFFSET, sliceNanos);
+        });
+  }
+
+  private static long updateScheduling(long threadId, Consumer<MemorySegment> update) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
       long result = invokeSyscall(SYS_SCHED_GETATTR, threadId, attributes, SCHED_ATTR_BYTES);
-      attributes.set(JAVA_LONG, SCHED_RUNTIME_OFFSET, sliceNanos);
+      update.accept(attributes);
       return result < 0 ? result : invokeSyscall(SYS_SCHED_SETATTR, threadId, attributes, 0);
     }
   }
@@ -230,6 +259,18 @@ public final class SystemCalls {
   private static long invokeSyscall(long number, long first, MemorySegment second, long third) {
     return invokeFunction(
         state -> (long) SYSCALL.invokeExact(state, number, first, second, third, 0L));
+  }
+
+  /** Returns the bytes that {@code path} occupies on its device, or {@code -errno}. */
+  static long readAllocatedBytes(Path path) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment name = encodePath(path, arena);
+      MemorySegment status = arena.allocate(STATX_BYTES, Long.BYTES);
+      long result =
+          invokeFunction(
+              state -> (int) STATX.invokeExact(state, AT_FDCWD, name, 0, STATX_BLOCKS, status));
+      return result < 0 ? result : status.get(JAVA_LONG, STATX_BLOCKS_OFFSET) * STATX_BLOCK_BYTES;
+    }
   }
 
   static int statvfs(Path path, MemorySegment result) {

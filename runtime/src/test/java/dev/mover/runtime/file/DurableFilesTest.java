@@ -3,7 +3,10 @@ package dev.mover.runtime.file;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.runtime.background.WorkRateQueue;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.OutputStream;
 import java.net.URI;
 import java.nio.file.Files;
@@ -92,6 +95,17 @@ final class DurableFilesTest {
   }
 
   @Test
+  void gradualDeletionOfASparseFileNeedsAdmissionsOnlyForItsBlocks(@TempDir Path parent)
+      throws IOException {
+    long smallAmount = measureDeletion(parent, /* dataBytes= */ 1, /* sizeBytes= */ 2);
+
+    assertThat(measureDeletion(parent, /* dataBytes= */ 1, /* sizeBytes= */ 1 << 30))
+        .isEqualTo(smallAmount);
+    int largeBytes = 3 * DurableFiles.TRUNCATION_STEP_BYTES;
+    assertThat(measureDeletion(parent, largeBytes, largeBytes)).isGreaterThan(2 * smallAmount);
+  }
+
+  @Test
   void gradualDeletionLeavesAnotherLinkToALargeFileIntact(@TempDir Path parent) throws IOException {
     Path tree = Files.createDirectory(parent.resolve("tree"));
     byte[] content = new byte[DurableFiles.TRUNCATION_STEP_BYTES + 1];
@@ -103,5 +117,20 @@ final class DurableFilesTest {
 
     assertThat(tree).doesNotExist();
     assertThat(link).hasSize(content.length);
+  }
+
+  /** Returns the amount of background work that the deletion of one file was admitted for. */
+  private static long measureDeletion(Path parent, int dataBytes, long sizeBytes)
+      throws IOException {
+    Path tree = Files.createDirectory(parent.resolve("tree"));
+    try (RandomAccessFile file = new RandomAccessFile(tree.resolve("data").toFile(), "rw")) {
+      file.write(new byte[dataBytes]);
+      file.setLength(sizeBytes);
+    }
+    WorkRateQueue queue = BackgroundScheduler.PROCESS.getWorkRate();
+    long startAmount = queue.getAdmittedAmount();
+    DurableFiles.deleteGradually(tree);
+    assertThat(tree).doesNotExist();
+    return queue.getAdmittedAmount() - startAmount;
   }
 }

@@ -22,6 +22,9 @@ public final class TimeSlices {
   /** Selects the kernel's default, which is up to 3 ms. */
   private static final Duration DEFAULT_SLICE = Duration.ZERO;
 
+  /** About a ninth of a thread's weight. A safepoint may have to wait for the compiler. */
+  static final int COMPILER_NICE_VALUE = 10;
+
   private static final int CURRENT_THREAD_ID = 0;
 
   private static final ThreadLocal<Boolean> IS_WORKER = ThreadLocal.withInitial(() -> false);
@@ -33,14 +36,21 @@ public final class TimeSlices {
 
   private TimeSlices() {}
 
-  /** Gives a short slice to all present and future threads, except for the JIT compiler's. */
+  /**
+   * Gives a short slice to all present and future threads, except for the first-tier compiler's.
+   * The optimizing compiler's present threads also yield the processors to all others.
+   */
   public static void shortenAllSlices() throws IOException {
     isEnabled = true;
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
       for (Path thread : threads) {
         try {
-          if (!Files.readString(thread.resolve("comm")).contains("CompilerThre")) {
-            setSlice(Integer.parseInt(String.valueOf(thread.getFileName())), SHORT_SLICE);
+          String name = Files.readString(thread.resolve("comm"));
+          int threadId = Integer.parseInt(String.valueOf(thread.getFileName()));
+          if (name.startsWith("C2 CompilerThre")) {
+            var _ = SystemCalls.setNiceValue(threadId, COMPILER_NICE_VALUE, SHORT_SLICE.toNanos());
+          } else if (!name.startsWith("C1 CompilerThre")) {
+            setSlice(threadId, SHORT_SLICE);
           }
         } catch (NoSuchFileException _) {
           // The thread has exited.

@@ -4,7 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.mover.runtime.background.BackgroundScheduler;
+import com.google.common.base.Splitter;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -55,6 +60,29 @@ final class TimeSlicesTest {
     Thread.ofPlatform().start(task);
 
     assertThat(task.get()).isEqualTo(SHORT_NANOS);
+  }
+
+  @Test
+  void optimizingCompilerYieldsTheProcessors() throws IOException {
+    List<Integer> compilerNiceValues = new ArrayList<>();
+    for (Path thread : MoreFiles.listFiles(Path.of("/proc/self/task"))) {
+      try {
+        if (Files.readString(thread.resolve("comm")).startsWith("C2 CompilerThre")) {
+          compilerNiceValues.add(readNiceValue(thread));
+        }
+      } catch (NoSuchFileException _) {
+        // The thread has exited.
+      }
+    }
+    assumeTrue(!compilerNiceValues.isEmpty(), "the JVM has no optimizing compiler");
+
+    assertThat(compilerNiceValues).contains(TimeSlices.COMPILER_NICE_VALUE);
+  }
+
+  private static int readNiceValue(Path thread) throws IOException {
+    String status = Files.readString(thread.resolve("stat"));
+    return Integer.parseInt(
+        Splitter.on(' ').splitToList(status.substring(status.lastIndexOf(')') + 2)).get(16));
   }
 
   private static long readSliceAfterAdmission() throws IOException {

@@ -15,7 +15,6 @@ source "$SCRIPT_DIRECTORY/rsync-peers.sh"
 source "$SCRIPT_DIRECTORY/faults.sh"
 
 READY_TIMEOUT_SECONDS=300
-export MOVER_STARTUP_CACHE=off
 node_process_ids=()
 declare -A process_id_by_node=()
 
@@ -309,6 +308,9 @@ main() {
   trap 'exit 130' INT TERM
   run_name=setup
   start_rsync_daemon
+  # As in an installation, the first command creates the nodes' start-up cache.
+  [[ "$role" == client ]] || "$launcher" --version >/dev/null
+  export MOVER_STARTUP_CACHE=off
   distribute_site
   local run_number
   for ((run_number = 1; run_number <= run_count; run_number++)); do

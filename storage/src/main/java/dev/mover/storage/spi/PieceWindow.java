@@ -27,7 +27,7 @@ public final class PieceWindow {
   private static final int MIN_SIZE = 2;
   private static final int INITIAL_SIZE = 4;
   private static final int MAX_SIZE = 128;
-  private static final int MAX_MIN_SIZE = 8;
+  private static final int MAX_MIN_SIZE = 32;
   private static final int REMAINING_PIECES_PER_SLOT = 32;
 
   /** The window exceeds this only while pieces spend less time in queues than on their path. */

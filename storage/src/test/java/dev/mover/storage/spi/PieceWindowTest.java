@@ -45,7 +45,7 @@ class PieceWindowTest {
     for (int index = 0; index < 500; index++) {
       completePiece(900);
     }
-    assertThat(window.getSize()).isEqualTo(8);
+    assertThat(window.getSize()).isEqualTo(15);
 
     for (int index = 0; index < 450; index++) {
       completePiece(900);

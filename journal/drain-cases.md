@@ -12,6 +12,8 @@ One host has one disk and one set of processors, and the [first table](drain-tim
 5. At full size, what holds the small moves while large ones run, and why was one client overloaded? With 59 destinations, how far is `uncapped` from the links and from rsync? (72 machines, with flight recordings)
 6. Did the followers' batches make `busy-volumes`, `slow-disk` or the 400 Mbit/s links worse, and do the later changes to cutover, volume writes and the bulk path help? (two builds on the same 16 machines)
 7. Do four drains at once take as long as one? (a machine for each of 12 source members)
+8. Does a cluster of 100 namespaces and 20 million resources start, idle and restart, and how does push capacity grow from 6 to 60 namespaces? (about 110 machines; one host runs out of threads)
+9. How far is the last code from 0.3.0 in each case on the same machines, and is the true full size valid? (16 to 22 machines for each pair, and 73)
 
 ## The machines
 

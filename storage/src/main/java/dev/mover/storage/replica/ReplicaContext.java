@@ -20,7 +20,6 @@ import java.util.function.BooleanSupplier;
 record ReplicaContext(
     ReplicaLayout layout,
     Map<ResourceKind, ResourceStore> stores,
-    RebaseDirectory rebaseDirectory,
     IncompleteMarkers incompleteMarkers,
     ChangeLog log,
     PayloadFiles payloads,

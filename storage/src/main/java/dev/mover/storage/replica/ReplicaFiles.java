@@ -12,7 +12,6 @@ import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.replica.ReplicaFault;
 import dev.mover.protocol.replica.ReplicaState;
 import dev.mover.runtime.failure.Failpoints;
-import dev.mover.runtime.failure.Fatal;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.file.FullDisk;
 import dev.mover.storage.spi.CopyStore;
@@ -330,9 +329,12 @@ final class ReplicaFiles {
       case REPLACE -> {
         saveDirectoryIfUnopenable(source);
         saveModifiedData(source);
-        context.incompleteMarkers().addMarker(replica.getId());
-        state.applyTransition(ReplicaState::invalidateFiles);
-        finishRestore(restore.run(getFormat(), getPath(), before.isCorrupt()));
+        try (RestoreTransaction transaction = new RestoreTransaction(context)) {
+          transaction.beginInPlace(replica);
+          state.applyTransition(ReplicaState::invalidateFiles);
+          finishRestore(restore.run(getFormat(), getPath(), before.isCorrupt()));
+          transaction.commitInPlace(replica);
+        }
       }
       case REBASE -> finishRestore(rebaseFiles(sourceVersion, source, restore));
       case REFUSE ->
@@ -470,21 +472,13 @@ final class ReplicaFiles {
   private CopyStore rebaseFiles(
       long sourceVersion, @Nullable SnapshotSource source, ReplicaRewriter.Restore restore)
       throws IOException {
-    RebaseDirectory rebases = context.rebaseDirectory();
-    Path basePath = rebases.preparePath(replica.getId());
-    try {
+    try (RestoreTransaction transaction = new RestoreTransaction(context)) {
+      Path basePath = transaction.stageReplica(replica);
       restore.run(getFormat(), basePath, true).close();
       addLaterWrites(basePath, sourceVersion);
       getFormat().saveForeignData(getPath(), replica.getRecord().getSpec());
       saveModifiedData(source);
-    } catch (IOException | RuntimeException e) {
-      rebases.discardReplica(replica.getId());
-      throw e;
-    }
-    try {
-      rebases.installReplica(replica.getId());
-    } catch (IOException e) {
-      throw Fatal.halt("cannot replace the replica at " + getPath(), e);
+      transaction.commitReplacement(replica);
     }
     return openDirectory().orElseThrow();
   }
@@ -501,7 +495,6 @@ final class ReplicaFiles {
 
   private void finishRestore(CopyStore restored) {
     setStore(restored);
-    context.incompleteMarkers().removeMarker(replica.getId());
     uncommittedChanges = ImmutableSet.of();
     long version = restored.getVersionedDigest().version();
     state.applyTransition(current -> current.recordRepair(version));

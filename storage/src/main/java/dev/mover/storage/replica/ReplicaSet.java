@@ -52,13 +52,12 @@ public final class ReplicaSet {
       BooleanSupplier memberReadiness)
       throws IOException {
     ReplicaUpgrade.upgradeReplicas(layout, stores);
-    RestoreTransaction.recoverDirectory(layout);
+    RestoreTransaction.recoverTransactions(layout);
     restoreMarkers = new RestoreMarkers(layout);
     context =
         new ReplicaContext(
             layout,
             Maps.uniqueIndex(stores, ResourceStore::getKind),
-            new RebaseDirectory(layout),
             new IncompleteMarkers(layout),
             log,
             payloads,

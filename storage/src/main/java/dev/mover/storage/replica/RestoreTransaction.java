@@ -17,18 +17,26 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Creates the replicas of many STAGING copies with one sync of their files.
+ * Makes a restore atomic. Every restore of a replica's files runs in one.
  *
- * <p>Each is written in {@code incoming}, and renamed to its path once all are durable. A crash
- * therefore leaves a complete replica or none, and the next start deletes what {@code incoming}
- * holds. A replica's lock is held until its rename is durable, so nothing else reports it earlier.
- * The failure of one replica affects no other.
+ * <pre>
+ * the replica        is written in   intent record   commit                    after a crash
+ * is new and small   incoming/       none            one sync, then renames    discarded
+ * is damaged, and    incoming/       rebase/ID       a rename to rebase/,      completed if the path is free,
+ * ahead of a source                                  and then to its path      and discarded otherwise
+ * any other          its own path    incomplete/ID   the format's state file   resumed, or undone by the format
+ * </pre>
+ *
+ * <p>A restore in place can resume and relay, and writes only the difference. Each replica's lock
+ * is held until its commit is durable, so nothing else reports it earlier. The failure of one
+ * replica affects no other.
  */
 public final class RestoreTransaction implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RestoreTransaction.class);
@@ -46,8 +54,19 @@ public final class RestoreTransaction implements AutoCloseable {
     directory = context.layout().getIncomingDirectory();
   }
 
-  /** Moves what a crash has left to the trash. Precedes the first transaction. */
-  static void recoverDirectory(ReplicaLayout layout) throws IOException {
+  /** Completes or discards what a crash has left. Precedes the first transaction. */
+  static void recoverTransactions(ReplicaLayout layout) throws IOException {
+    if (DurableFiles.isDirectory(layout.getRebaseDirectory())) {
+      for (Path entry : MoreFiles.listFiles(layout.getRebaseDirectory())) {
+        Optional<Path> target =
+            ReplicaLayout.parseName(String.valueOf(entry.getFileName())).map(layout::locateReplica);
+        if (target.isPresent() && Files.notExists(target.get())) {
+          DurableFiles.rename(entry, target.get());
+        } else if (target.isPresent()) {
+          layout.moveToTrash(entry);
+        }
+      }
+    }
     DurableFiles.createDirectories(layout.getIncomingDirectory());
     for (Path entry : MoreFiles.listFiles(layout.getIncomingDirectory())) {
       layout.moveToTrash(entry);
@@ -70,10 +89,9 @@ public final class RestoreTransaction implements AutoCloseable {
   public void writeReplica(Replica replica, SnapshotSource source) throws IOException {
     Preconditions.checkArgument(lockedReplicas.contains(replica), "the replica was not added");
 
-    unrenamedReplicas.add(replica);
     ResourceSpec spec = replica.getRecord().getSpec();
     writtenReplicas.put(
-        replica, context.getStore(spec).writeReplica(getIncomingPath(replica), spec, source));
+        replica, context.getStore(spec).writeReplica(stageReplica(replica), spec, source));
   }
 
   /** Makes the written replicas durable at their paths, and returns the state of each. */
@@ -106,7 +124,41 @@ public final class RestoreTransaction implements AutoCloseable {
     return states;
   }
 
-  /** Discards what was not committed, and releases the replicas. */
+  /** Returns the path of the new files of {@code replica}, which the caller has locked. */
+  Path stageReplica(Replica replica) {
+    unrenamedReplicas.add(replica);
+    return getIncomingPath(replica);
+  }
+
+  /** Replaces the files of {@code replica} with the staged ones, which must be durable. */
+  void commitReplacement(Replica replica) throws IOException {
+    ReplicaLayout layout = context.layout();
+    DurableFiles.createDirectories(layout.getRebaseDirectory());
+    Path committed = layout.getRebaseDirectory().resolve(Copies.formatId(replica.getId()));
+    Path target = layout.locateReplica(replica.getId());
+    Files.move(getIncomingPath(replica), committed, ATOMIC_MOVE);
+    try {
+      DurableFiles.syncDirectory(layout.getRebaseDirectory());
+      DurableFiles.syncDirectory(directory);
+      layout.moveToTrash(target);
+      Failpoints.reach("storage.installRebase");
+      DurableFiles.rename(committed, target);
+    } catch (IOException e) {
+      throw Fatal.halt("cannot replace the replica at " + target, e);
+    }
+  }
+
+  /** Precedes the first modification of the files of {@code replica}, which the caller has locked. */
+  void beginInPlace(Replica replica) throws IOException {
+    context.incompleteMarkers().addMarker(replica.getId());
+  }
+
+  /** Follows the durable state file of {@code replica}. */
+  void commitInPlace(Replica replica) {
+    context.incompleteMarkers().removeMarker(replica.getId());
+  }
+
+  /** Discards what was staged and not committed, and releases the replicas. */
   @Override
   public void close() {
     for (Replica replica : unrenamedReplicas) {

@@ -140,16 +140,16 @@ final class BackupReplicator {
           namespace -> {
             Set<SshKey> storedKeys = Set.copyOf(namespace.readSshKeys());
             namespace.storeSshKeys(List.copyOf(Sets.difference(keys, storedKeys)));
-            restoreSshKeys(directory, Sets.difference(storedKeys, keys));
+            mergeSshKeys(directory, Sets.difference(storedKeys, keys));
           });
     }
   }
 
-  static void restoreSshKeys(LocalDirectory directory, Collection<SshKey> keys) throws IOException {
+  static void mergeSshKeys(LocalDirectory directory, Collection<SshKey> keys) throws IOException {
     for (List<SshKey> batch : Iterables.partition(keys, DirectoryCommands.MAX_BATCH_SIZE / 10)) {
       directory.executeAll(
           batch.stream()
-              .map(key -> DirectoryCommand.newBuilder().setRestoreSshKey(key).build())
+              .map(key -> DirectoryCommand.newBuilder().setMergeSshKey(key).build())
               .toList());
     }
   }

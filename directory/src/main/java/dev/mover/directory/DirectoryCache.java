@@ -241,7 +241,7 @@ public final class DirectoryCache implements Closeable {
     Set<String> recordedIds = readRevokedTokenIds();
     revokedTokenIds.addAll(recordedIds);
     if (!recordedIds.containsAll(revokedTokenIds)) {
-      Thread.startVirtualThread(this::restoreRevocations);
+      Thread.startVirtualThread(this::resendRevocations);
     }
     ClusterView cluster = directory.getClusterView();
     if (cluster.getDirectoryFeatureLevel() >= FeatureLevel.RELEASE_0_4) {
@@ -288,7 +288,7 @@ public final class DirectoryCache implements Closeable {
   }
 
   /** The directory may have lost a revocation together with each namespace that had stored it. */
-  private void restoreRevocations() {
+  private void resendRevocations() {
     while (!closed) {
       try {
         Set<String> missingIds =

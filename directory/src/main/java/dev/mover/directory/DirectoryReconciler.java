@@ -7,7 +7,7 @@ import dev.mover.protocol.DirectoryBackup.Configuration;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryCommand.BeginRebuild;
 import dev.mover.protocol.DirectoryCommand.FinishRebuild;
-import dev.mover.protocol.DirectoryCommand.RestoreResource;
+import dev.mover.protocol.DirectoryCommand.ReconcileResource;
 import dev.mover.protocol.DirectoryConfiguration;
 import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
@@ -76,7 +76,7 @@ final class DirectoryReconciler {
   private final ReconciliationPlanner.Pass pass;
   private final RebuildReport.Builder report = RebuildReport.newBuilder();
   private final Map<String, NamespaceClient> namespaces = new HashMap<>();
-  private final List<RestoreResource> batch = new ArrayList<>();
+  private final List<ReconcileResource> batch = new ArrayList<>();
   private long batchBytes;
   private String resourceCursor = "";
 
@@ -175,7 +175,7 @@ final class DirectoryReconciler {
         .addAllUnreadNamespaces(pass.unreadNamespaces());
     recordPass(directory, record);
     fenceLostEpochs();
-    restoreResources();
+    reconcileResources();
     recordPass(directory, record.setIsComplete(true));
     LOG.warn("The directory serves, and has corrected {} resources", report.getResourceCount());
     if (!pass.unreadNamespaces().isEmpty()) {
@@ -189,7 +189,7 @@ final class DirectoryReconciler {
     }
     describeSurvey();
     if (request.getDryRun()) {
-      restoreResources();
+      reconcileResources();
       return report.build();
     }
     if (directory.store().read(DirectoryStateMachine::findLoss).isEmpty()) {
@@ -203,7 +203,7 @@ final class DirectoryReconciler {
             .addAllNamespaces(configuration.getNamespacesList());
     directory.executeAll(List.of(createCommand().setBeginRebuild(begin).build()));
     fenceLostEpochs();
-    restoreResources();
+    reconcileResources();
     FinishRebuild.Builder finish =
         FinishRebuild.newBuilder().addAllDrains(configuration.getDrainsList());
     directory.executeAll(List.of(createCommand().setFinishRebuild(finish).build()));
@@ -231,12 +231,12 @@ final class DirectoryReconciler {
     for (List<String> ids : Iterables.partition(revokedTokenIds, MAX_BATCH_SIZE)) {
       directory.executeAll(ids.stream().map(BackupReplicator::createRevocation).toList());
     }
-    BackupReplicator.restoreSshKeys(directory, survey.listSshKeys());
+    BackupReplicator.mergeSshKeys(directory, survey.listSshKeys());
   }
 
   /** A resource that cannot serve goes last, since a later one may have taken its name. */
-  private void restoreResources() throws IOException {
-    List<RestoreResource> deferred = new ArrayList<>();
+  private void reconcileResources() throws IOException {
+    List<ReconcileResource> deferred = new ArrayList<>();
     CopyScanner scanner = new CopyScanner(namespaces.values(), _ -> listResourceIds());
     for (Optional<ReconciliationPlanner> next = scanner.readResource(this::createPlanner);
         next.isPresent();
@@ -246,7 +246,7 @@ final class DirectoryReconciler {
       if (!pass.isRecovery() && planner.resolveErasedRoute(configuration.getNamespacesList())) {
         completeRecords(planner);
       }
-      RestoreResource restore =
+      ReconcileResource restore =
           planner
               .createCommand()
               .map(command -> ReconciliationPlanner.applyOperatorRequests(command, configuration))
@@ -263,7 +263,7 @@ final class DirectoryReconciler {
         addToBatch(restore);
       }
     }
-    for (RestoreResource restore : deferred) {
+    for (ReconcileResource restore : deferred) {
       addToBatch(restore);
     }
     flushBatch();
@@ -312,7 +312,7 @@ final class DirectoryReconciler {
     return Objects.requireNonNull(namespace).executeCommand(((Step.Execute) step).command());
   }
 
-  private void addToBatch(RestoreResource restore) throws IOException {
+  private void addToBatch(ReconcileResource restore) throws IOException {
     batch.add(restore);
     batchBytes += restore.getSerializedSize();
     if (batch.size() >= MAX_BATCH_SIZE || batchBytes >= MAX_BATCH_BYTES) {
@@ -321,14 +321,14 @@ final class DirectoryReconciler {
   }
 
   private void flushBatch() throws IOException {
-    List<ResourceRecord> resources = batch.stream().map(RestoreResource::getResource).toList();
+    List<ResourceRecord> resources = batch.stream().map(ReconcileResource::getResource).toList();
     if (!request.getDryRun()) {
       List<DirectoryCommand> commands =
           batch.stream()
               .map(
                   restore ->
                       createCommand()
-                          .setRestoreResource(restore.toBuilder().setWritesSubstitute(true))
+                          .setReconcileResource(restore.toBuilder().setWritesSubstitute(true))
                           .build())
               .toList();
       resources =

@@ -121,7 +121,7 @@ final class FailpointCatalog {
     return EnumSet.complementOf(
             EnumSet.of(
                 NamespaceCommand.OperationCase.FAST_FORWARD,
-                NamespaceCommand.OperationCase.HOLD_CLIENTS,
+                NamespaceCommand.OperationCase.SET_RECOVERY_FENCE,
                 NamespaceCommand.OperationCase.MARK_CLOSED_BEFORE_RECOVERY,
                 NamespaceCommand.OperationCase.RECORD_SEAL_CHECK,
                 NamespaceCommand.OperationCase.RESOLVE,

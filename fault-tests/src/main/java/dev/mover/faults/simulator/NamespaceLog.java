@@ -92,8 +92,8 @@ final class NamespaceLog {
 
   private NamespaceStateMachine copyState() {
     NamespaceStateMachine copy = NamespaceStateMachine.fromCheckpoint(state.createCheckpoint());
-    copy.getBackup().restoreCheckpoint(state.getBackup().createCheckpoint());
-    copy.restoreSealCheck(state.getSealCheck());
+    copy.getBackup().loadCheckpoint(state.getBackup().createCheckpoint());
+    copy.loadSealCheck(state.getSealCheck());
     return copy;
   }
 

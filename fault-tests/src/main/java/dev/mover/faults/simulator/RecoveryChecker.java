@@ -144,7 +144,7 @@ final class RecoveryChecker implements Checker {
     }
     if (!Resources.isLive(resource)
         && purgedResourceIds.contains(resourceId)
-        && Admission.isHeld(latest.record())) {
+        && Admission.hasRecoveryFence(latest.record())) {
       // The directory has recorded a Purge that the namespace has lost since.
       return Optional.empty();
     }
@@ -152,7 +152,7 @@ final class RecoveryChecker implements Checker {
       return Optional.of("the directory does not route to the latest copy");
     }
     if (latest.record().getUnconfirmedMoveEpoch() != 0 || latest.record().getPinEpoch() != 0) {
-      return Optional.of("the latest copy is held or pinned");
+      return Optional.of("the latest copy is fenced or pinned");
     }
     for (Copy copy : copies) {
       if (!copy.equals(latest) && Copies.isCurrent(copy.record())) {

@@ -105,9 +105,9 @@ final class SimulatedDirectoryRecovery {
           step = planner.planNext(/* dryRun= */ false)) {
         planner.acceptRecord(step.get().namespace(), executeStep(step.get()));
       }
-      Optional<DirectoryCommand.RestoreResource> restore = planner.createCommand();
+      Optional<DirectoryCommand.ReconcileResource> restore = planner.createCommand();
       if (restore.isPresent()) {
-        executeCommand(DirectoryCommand.newBuilder().setRestoreResource(restore.get()));
+        executeCommand(DirectoryCommand.newBuilder().setReconcileResource(restore.get()));
       }
     }
     executeCommand(

@@ -104,7 +104,7 @@ final class SimulatedNamespace {
       NamespaceCommand.Seal.Builder seal, CopyRecord record, CopyFiles files) {
     List<Change> changes = files.getChanges();
     int baseVersion = (int) seal.getVersion();
-    seal.setSourceDigest(files.getDigest()).setRequiresNoHold(true);
+    seal.setSourceDigest(files.getDigest()).setRequiresNoRecoveryFence(true);
     if (!Copies.isPinnedBy(record, seal.getDestination().getEpoch())
         || !Remainders.isAllowed(record, baseVersion)
         || baseVersion >= changes.size()

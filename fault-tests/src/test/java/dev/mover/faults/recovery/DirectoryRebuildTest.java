@@ -250,7 +250,7 @@ final class DirectoryRebuildTest extends RecoveryTestBase {
 
   /** Whichever member leads halts after it has restored the resources, and before it finishes. */
   private void interruptRebuild() throws IOException {
-    String failpoint = "directory.afterCommit.RESTORE_RESOURCE";
+    String failpoint = "directory.afterCommit.RECONCILE_RESOURCE";
     directory.forEachMember(id -> cluster.getFailpoints(id).setAction(failpoint, Action.HALT));
     commands.tryMover("directory", "rebuild").assertFailure();
     List<String> haltedIds = new ArrayList<>();

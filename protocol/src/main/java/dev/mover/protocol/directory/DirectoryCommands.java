@@ -67,10 +67,10 @@ public final class DirectoryCommands {
           RECOVER_RESOURCE,
           DROP_LOST_COPIES,
           REVOKE_TOKEN,
-          RESTORE_SSH_KEY,
+          MERGE_SSH_KEY,
           INITIALIZE,
           BEGIN_REBUILD,
-          RESTORE_RESOURCE,
+          RECONCILE_RESOURCE,
           FINISH_REBUILD,
           RECORD_RECONCILIATION,
           OPERATION_NOT_SET ->

@@ -238,14 +238,14 @@ public final class DirectoryStateMachine {
       }
       case REVOKE_TOKEN -> revokeToken(command);
       case ADD_SSH_KEY -> new SshKeyTransitions(tables).addKey(command);
-      case RESTORE_SSH_KEY -> new SshKeyTransitions(tables).mergeKey(command.getRestoreSshKey());
+      case MERGE_SSH_KEY -> new SshKeyTransitions(tables).mergeKey(command.getMergeSshKey());
       case RECORD_EVENT -> {
         AuditEvent event = command.getRecordEvent();
         tables.appendEvent(command, event.getAction(), event.getSubject(), event.getDetail());
       }
       case RECORD_SWEEP -> recordSweep(command.getRecordSweep());
       case BEGIN_REBUILD -> rebuilds.beginRebuild(command.getBeginRebuild());
-      case RESTORE_RESOURCE -> rebuilds.restoreResource(command);
+      case RECONCILE_RESOURCE -> rebuilds.reconcileResource(command);
       case RECORD_RECONCILIATION ->
           rebuilds.recordReconciliation(command.getRecordReconciliation(), command.getTimeMillis());
       case FINISH_REBUILD -> rebuilds.finishRebuild(command);

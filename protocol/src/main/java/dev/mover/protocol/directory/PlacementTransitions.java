@@ -94,7 +94,7 @@ final class PlacementTransitions {
   }
 
   /** Call after namespaces were restored. Keeps the later of the own policy and {@code backup}. */
-  void restorePolicy(PlacementPolicy backup) {
+  void mergePolicy(PlacementPolicy backup) {
     if (backup.getVersion() > tables.getPlacementPolicy().getVersion()) {
       tables.putPlacementPolicy(backup);
     }

@@ -6,7 +6,7 @@ import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryCommand.AbortMove;
 import dev.mover.protocol.DirectoryCommand.BeginRebuild;
 import dev.mover.protocol.DirectoryCommand.FinishRebuild;
-import dev.mover.protocol.DirectoryCommand.RestoreResource;
+import dev.mover.protocol.DirectoryCommand.ReconcileResource;
 import dev.mover.protocol.DirectoryConfiguration;
 import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.MoveRecord;
@@ -21,8 +21,8 @@ import java.util.List;
  * Refills a directory that was erased, or has lost entries.
  *
  * <pre>
- * lost -BeginRebuild-> lost, with an epoch floor -RestoreResource…-> -FinishRebuild-> serving
- * recovered -RecordReconciliation-> with an epoch floor -RestoreResource…, RecordReconciliation-> serving
+ * lost -BeginRebuild-> lost, with an epoch floor -ReconcileResource…-> -FinishRebuild-> serving
+ * recovered -RecordReconciliation-> with an epoch floor -ReconcileResource…, RecordReconciliation-> serving
  * </pre>
  *
  * <p>Such a directory serves nobody, so only these commands change it. Each may be repeated, and
@@ -100,7 +100,7 @@ final class RebuildTransitions {
       String name = namespace.getName();
       tables.namespaces.put(name, copyCounts(getNamespace(name), namespace));
     }
-    new PlacementTransitions(tables).restorePolicy(begin.getPlacementPolicy());
+    new PlacementTransitions(tables).mergePolicy(begin.getPlacementPolicy());
   }
 
   /** Also restores the registrations and the removals that only the backups have. */
@@ -125,7 +125,7 @@ final class RebuildTransitions {
       }
       tables.namespaces.put(name, own);
     }
-    new PlacementTransitions(tables).restorePolicy(pass.getPlacementPolicy());
+    new PlacementTransitions(tables).mergePolicy(pass.getPlacementPolicy());
   }
 
   private NamespaceRecord getNamespace(String name) {
@@ -133,8 +133,8 @@ final class RebuildTransitions {
   }
 
   /** A rebuild keeps the records of an earlier run: they are only a more stale view. */
-  void restoreResource(DirectoryCommand command) throws GuardException {
-    RestoreResource restore = command.getRestoreResource();
+  void reconcileResource(DirectoryCommand command) throws GuardException {
+    ReconcileResource restore = command.getReconcileResource();
     long timeMillis = command.getTimeMillis();
     boolean isRecovery = !hasBegun();
     require(!isRecovery || tables.isReconciling(), "no rebuild is in progress");
@@ -223,7 +223,7 @@ final class RebuildTransitions {
             .map(tables.moves::get)
             .toList();
     for (DrainRecord drain : finish.getDrainsList()) {
-      restoreDrain(
+      recreateDrain(
           drain,
           unfinishedMoves.stream()
               .filter(move -> move.getDrainId().equals(drain.getId()))
@@ -239,7 +239,7 @@ final class RebuildTransitions {
   }
 
   /** The backup may lack the latest pause or cancellation, so no drain resumes by itself. */
-  private void restoreDrain(DrainRecord drain, List<MoveRecord> unfinishedMoves) {
+  private void recreateDrain(DrainRecord drain, List<MoveRecord> unfinishedMoves) {
     boolean isCancelled = drain.getState() == DrainRecord.State.CANCELLED;
     tables.drainNamespaces.put(drain.getId(), drain.getNamespace());
     tables.drains.put(
@@ -255,7 +255,7 @@ final class RebuildTransitions {
     drainProgress.markChanged(drain.getNamespace());
   }
 
-  private static List<String> listNamespaces(RestoreResource restore) {
+  private static List<String> listNamespaces(ReconcileResource restore) {
     return restore.getMovesList().stream()
         .<String>mapMulti(
             (move, names) -> {

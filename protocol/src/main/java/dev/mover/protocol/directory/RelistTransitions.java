@@ -42,7 +42,7 @@ final class RelistTransitions {
 
     Route route =
         Route.newBuilder().setNamespace(namespace).setEpoch(copy.getId().getEpoch()).build();
-    ResourceRecord.Builder updated = restoreTombstone(resource);
+    ResourceRecord.Builder updated = reviveTombstone(resource);
     CopyLocation.Builder location =
         CopyLocation.newBuilder()
             .setRoute(route)
@@ -79,7 +79,7 @@ final class RelistTransitions {
   }
 
   /** A RELEASED resource becomes PURGED again, under a substitute if its name has been reused. */
-  private ResourceRecord.Builder restoreTombstone(ResourceRecord resource) {
+  private ResourceRecord.Builder reviveTombstone(ResourceRecord resource) {
     ResourceRecord.Builder updated = resource.toBuilder();
     if (resource.getState() != ResourceRecord.State.RELEASED) {
       return updated;

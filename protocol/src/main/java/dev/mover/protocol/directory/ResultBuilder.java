@@ -57,7 +57,7 @@ final class ResultBuilder {
       case RECOVER_RESOURCE -> addMove(command.getRecoverResource().getMoveId());
       case DROP_LOST_COPIES -> addResource(command.getDropLostCopies().getResourceId());
       case SET_NAMESPACE_STATE -> addNamespace(command.getSetNamespaceState().getNamespace());
-      case RESTORE_RESOURCE -> addResource(command.getRestoreResource().getResource().getId());
+      case RECONCILE_RESOURCE -> addResource(command.getReconcileResource().getResource().getId());
       case ADD_SSH_KEY ->
           tables.sshKeys.find(command.getAddSshKey().getFingerprint()).ifPresent(result::setSshKey);
       case BEGIN_REBUILD,
@@ -73,7 +73,7 @@ final class ResultBuilder {
           REGISTER_GATEWAY,
           REMOVE_GATEWAY,
           REVOKE_TOKEN,
-          RESTORE_SSH_KEY,
+          MERGE_SSH_KEY,
           RECORD_EVENT,
           RECORD_SWEEP,
           INITIALIZE,

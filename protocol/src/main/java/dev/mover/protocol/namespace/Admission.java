@@ -48,7 +48,7 @@ public final class Admission {
   /** Checks a gateway's read against a record that was read after ReadIndex. */
   public static Status checkReadRequest(CopyRecord copy, ReadRequest request) {
     return Copies.isCurrent(copy)
-            && !isHeld(copy)
+            && !hasRecoveryFence(copy)
             && isFormerName(
                 copy.getAttributes(), request.hasExpectedName(), request.getExpectedName())
         ? Status.CLOSED
@@ -60,7 +60,7 @@ public final class Admission {
     if (!Copies.isCurrent(copy)) {
       return checkOwnership(copy);
     }
-    if (isHeld(copy)) {
+    if (hasRecoveryFence(copy)) {
       return Status.RETRY;
     }
     if (copy.getAttributes().getClosed()) {
@@ -80,7 +80,7 @@ public final class Admission {
     if (!Copies.isCurrent(copy)) {
       return new Refused(checkOwnership(copy));
     }
-    if (isHeld(copy)) {
+    if (hasRecoveryFence(copy)) {
       return new Refused(Status.RETRY);
     }
     Optional<Receipt> receipt = receipts.findReceipt(request.getRequestId());
@@ -128,8 +128,8 @@ public final class Admission {
     return Optional.empty();
   }
 
-  /** Returns whether the destination of a move may own the resource. See HoldClients. */
-  public static boolean isHeld(CopyRecord copy) {
+  /** Returns whether the destination of a move may own the resource. See SetRecoveryFence. */
+  public static boolean hasRecoveryFence(CopyRecord copy) {
     return copy.getUnconfirmedMoveEpoch() != 0;
   }
 

@@ -92,7 +92,7 @@ public final class BackupState {
         .build();
   }
 
-  public void restoreCheckpoint(DirectoryBackup checkpoint) {
+  public void loadCheckpoint(DirectoryBackup checkpoint) {
     configuration = checkpoint.getConfiguration();
     addRevocations(checkpoint);
     checkpoint.getSshKeysList().forEach(sshKeys::mergeKey);

@@ -72,7 +72,7 @@ final class CopyTransitions {
       case ACTIVATE -> applyActivate(command.getActivate());
       case RECOVER -> applyRecover(command);
       case FAST_FORWARD -> applyFastForward(command.getFastForward());
-      case HOLD_CLIENTS -> applyHoldClients(command);
+      case SET_RECOVERY_FENCE -> applyRecoveryFence(command);
       case MARK_CLOSED_BEFORE_RECOVERY -> applyMarkClosedBeforeRecovery();
       case RETIRE -> applyRetire(command);
       case ABORT -> applyAbort(command.getAbort());
@@ -147,10 +147,10 @@ final class CopyTransitions {
   private CommandResult applyFinishFork(ForkPoint point) {
     return applyIf(
         Copies.isUnfinishedFork(copy)
-            && !Admission.isHeld(copy)
+            && !Admission.hasRecoveryFence(copy)
             && !point.getDigest().isEmpty()
             && Copies.retainsReplica(copy, point.getVersion()),
-        "FinishFork needs a STAGING fork that is not held, and the version of retained replicas",
+        "FinishFork needs a STAGING fork without a recovery fence, and the version of retained replicas",
         setVolumeSize(activateCopy(), point.getVolumeSizeBytes())
             .setVersion(point.getVersion())
             .setForkPoint(point));
@@ -271,10 +271,12 @@ final class CopyTransitions {
         reachesVersion
             && !seal.getDigest().isEmpty()
             && seal.getDigest().equals(seal.getSourceDigest());
-    boolean isHeld = seal.getRequiresNoHold() && copy.getUnconfirmedMoveEpoch() != 0;
+    boolean isFenced = seal.getRequiresNoRecoveryFence() && copy.getUnconfirmedMoveEpoch() != 0;
     return applyIf(
-        Copies.isPinnedBy(copy, seal.getDestination().getEpoch()) && matchesDestination && !isHeld,
-        isHeld
+        Copies.isPinnedBy(copy, seal.getDestination().getEpoch())
+            && matchesDestination
+            && !isFenced,
+        isFenced
             ? "Seal is refused, because the source may have lost entries"
             : "Seal needs a copy pinned by its move, with the destination's version and digest",
         enterState(SEALED)
@@ -284,14 +286,14 @@ final class CopyTransitions {
   }
 
   /** A STAGING copy may have lost its Activate too, which any gateway can repeat. */
-  private CommandResult applyHoldClients(NamespaceCommand command) {
-    long moveEpoch = command.getHoldClients().getMoveEpoch();
+  private CommandResult applyRecoveryFence(NamespaceCommand command) {
+    long moveEpoch = command.getSetRecoveryFence().getMoveEpoch();
     boolean mayServe =
         Copies.isCurrent(copy)
             || (hasState(STAGING) && command.getFeatureLevel() >= FeatureLevel.RELEASE_0_4);
     return applyIf(
         moveEpoch == 0 || (mayServe && !Copies.isAbortedFor(copy, moveEpoch)),
-        "HoldClients needs a current copy and a move that is not aborted",
+        "SetRecoveryFence needs a current copy and a move that is not aborted",
         copy.toBuilder().setUnconfirmedMoveEpoch(moveEpoch));
   }
 
@@ -394,8 +396,8 @@ final class CopyTransitions {
 
   private CommandResult applyAbort(NamespaceCommand.Abort abort) {
     long moveEpoch = abort.getMoveEpoch();
-    boolean holdsPin = Copies.isCurrent(copy) && copy.getPinEpoch() == moveEpoch;
-    CopyRecord.Builder next = holdsPin ? releasePin(ACTIVE) : copy.toBuilder();
+    boolean hasPin = Copies.isCurrent(copy) && copy.getPinEpoch() == moveEpoch;
+    CopyRecord.Builder next = hasPin ? releasePin(ACTIVE) : copy.toBuilder();
     boolean isUnconfirmed =
         !abort.getLacksDestination()
             && copy.getUnconfirmedMoveEpoch() != 0
@@ -452,7 +454,7 @@ final class CopyTransitions {
 
   private CommandResult applyPurge(NamespaceCommand command) {
     NamespaceCommand.Purge purge = command.getPurge();
-    if (command.getFeatureLevel() >= FeatureLevel.RELEASE_0_4 && Admission.isHeld(copy)) {
+    if (command.getFeatureLevel() >= FeatureLevel.RELEASE_0_4 && Admission.hasRecoveryFence(copy)) {
       return applyIf(false, "Purge needs a copy that is known to be current", copy.toBuilder());
     }
     if (purge.getRequiresNoRecoveryMark() && copy.getAttributes().getClosedBeforeRecovery()) {

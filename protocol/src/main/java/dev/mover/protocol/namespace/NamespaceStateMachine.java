@@ -86,7 +86,7 @@ public final class NamespaceStateMachine {
     return sealCheck;
   }
 
-  public void restoreSealCheck(SealCheck checkpoint) {
+  public void loadSealCheck(SealCheck checkpoint) {
     sealCheck = checkpoint;
   }
 

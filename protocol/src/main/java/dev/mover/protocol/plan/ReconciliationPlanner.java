@@ -7,7 +7,7 @@ import dev.mover.protocol.CopyLocation;
 import dev.mover.protocol.CopyLocation.Role;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
-import dev.mover.protocol.DirectoryCommand.RestoreResource;
+import dev.mover.protocol.DirectoryCommand.ReconcileResource;
 import dev.mover.protocol.DirectoryConfiguration;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceCommand;
@@ -208,7 +208,7 @@ public final class ReconciliationPlanner {
   }
 
   /** Call after the last step. Returns empty if the directory has nothing to change. */
-  public Optional<RestoreResource> createCommand() {
+  public Optional<ReconcileResource> createCommand() {
     Route latest = findRoute();
     if (latest.getEpoch() == 0) {
       return Optional.empty();
@@ -276,7 +276,7 @@ public final class ReconciliationPlanner {
             && resource.getCopiesList().equals(listed.getCopiesList()))) {
       return Optional.empty();
     }
-    RestoreResource.Builder restore = RestoreResource.newBuilder().setResource(resource);
+    ReconcileResource.Builder restore = ReconcileResource.newBuilder().setResource(resource);
     if (listed.hasSpec()) {
       restore.setReplaced(listed);
     }
@@ -286,9 +286,9 @@ public final class ReconciliationPlanner {
   /**
    * Returns {@code restore} with the release or cancellation that the backup lists for its move.
    */
-  public static RestoreResource applyOperatorRequests(
-      RestoreResource restore, DirectoryConfiguration backup) {
-    RestoreResource.Builder updated = restore.toBuilder();
+  public static ReconcileResource applyOperatorRequests(
+      ReconcileResource restore, DirectoryConfiguration backup) {
+    ReconcileResource.Builder updated = restore.toBuilder();
     for (MoveRecord.Builder move : updated.getMovesBuilderList()) {
       if (!move.getId().equals(restore.getResource().getOpenMoveId())) {
         continue;

@@ -140,7 +140,7 @@ record SweepPlanner(
         resource.getClosed() != closed
             ? resource.getClosedVersion() <= copy.getVersion()
             : closed && resource.getClosedVersion() < copy.getVersion();
-    if (isHintStale && isRestorationPossiblyLost(copy)) {
+    if (isHintStale && isReopeningPossiblyLost(copy)) {
       return new Plan.Wait(
           "deleted, but listed as open, so its restoration may have been lost; restore it, or delete it again to start its retention");
     }
@@ -183,7 +183,7 @@ record SweepPlanner(
    * restoration at {@code closed_version}, which a recovery may have lost. Only {@code
    * version_before_close} does.
    */
-  private boolean isRestorationPossiblyLost(CopyRecord copy) {
+  private boolean isReopeningPossiblyLost(CopyRecord copy) {
     return copy.getAttributes().getClosed()
         && copy.getAttributes().getNameVersion() > 0
         && !resource.getClosed()

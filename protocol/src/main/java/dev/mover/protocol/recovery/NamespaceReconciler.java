@@ -44,17 +44,17 @@ import java.util.stream.Gatherers;
  * <pre>
  * the directory lists              steps
  * a later activated copy           Supersede
- * an open move from the copy       HoldClients, Discard of the destination, Abort or Supersede
+ * an open move from the copy       SetRecoveryFence, Discard of the destination, Abort or Supersede
  * no move for the copy's pin       Abort
  * no longer a STAGING copy         Discard
- * a STAGING fork as created        FinishFork, or HoldClients if it lacks the fork point
- * no longer a current copy         HoldClients
- * a closed copy                    HoldClients until the directory has the history number
- * nothing: it does not answer      HoldClients if any other namespace has a later copy
+ * a STAGING fork as created        FinishFork, or SetRecoveryFence if it lacks the fork point
+ * no longer a current copy         SetRecoveryFence
+ * a closed copy                    SetRecoveryFence until the directory has the history number
+ * nothing: it does not answer      SetRecoveryFence if any other namespace has a later copy
  * </pre>
  *
- * <p>The group serves once the log has a {@link SealCheck}, which follows every HoldClients. An
- * instance is one attempt, and may be abandoned at any call.
+ * <p>The group serves once the log has a {@link SealCheck}, which follows every SetRecoveryFence.
+ * An instance is one attempt, and may be abandoned at any call.
  */
 public final class NamespaceReconciler {
   private static final int PAGE_SIZE = 1_000;
@@ -135,17 +135,17 @@ public final class NamespaceReconciler {
             .getHistoryNumber();
     isHistoryRegistered = registeredNumber == check.getHistoryNumber();
     if (!isServing || !state.getSealCheck().getHasReadDirectory()) {
-      restoreEpochFloor(page);
+      raiseEpochFloor(page);
       // An unreachable destination must not delay the other copies.
       compareCopies(listCopies(Copies::precedesRetirement), /* callsDestinations= */ false);
       proposeCheck(check.setHasReadDirectory(true));
     }
-    compareCopies(listCopies(Admission::isHeld), /* callsDestinations= */ true);
-    return listCopies(Admission::isHeld).isEmpty();
+    compareCopies(listCopies(Admission::hasRecoveryFence), /* callsDestinations= */ true);
+    return listCopies(Admission::hasRecoveryFence).isEmpty();
   }
 
   /** The directory may have lost a move or a create, whose commands only its floor rejects. */
-  private void restoreEpochFloor(DirectoryPage page) throws IOException {
+  private void raiseEpochFloor(DirectoryPage page) throws IOException {
     Configuration stored = state.getBackup().getConfiguration();
     if (page.getEpochFloor() > stored.getEpochFloor()) {
       NamespaceCommand.Builder command = NamespaceCommand.newBuilder();
@@ -201,16 +201,16 @@ public final class NamespaceReconciler {
     } else if (successor.isPresent()) {
       supersedeCopy(copy, resource, successor.get());
     } else if (!copy.hasSuccessor() && destination.isPresent()) {
-      CopyRecord held = setHold(copy, destination.get().getEpoch());
+      CopyRecord fenced = setFence(copy, destination.get().getEpoch());
       if (!callsDestinations) {
         environment.logWarning(
             "%s serves no client until namespace %s shows whether its move was sealed"
                 .formatted(resource.getName(), destination.get().getNamespace()));
-      } else if (held.getUnconfirmedMoveEpoch() == destination.get().getEpoch()) {
-        endMove(held, resource, destination.get());
+      } else if (fenced.getUnconfirmedMoveEpoch() == destination.get().getEpoch()) {
+        endMove(fenced, resource, destination.get());
       }
     } else if (Copies.isUnfinishedFork(copy) && Resources.wasCommitted(resource)) {
-      holdCopy(copy);
+      fenceCopy(copy);
     } else if (!copy.hasSuccessor()) {
       releaseCopy(copy, resource, copy.getPinEpoch());
     }
@@ -223,7 +223,7 @@ public final class NamespaceReconciler {
         || findRole(copy, resource).isEmpty()) {
       return copy;
     }
-    setHold(copy, 0);
+    setFence(copy, 0);
     return environment.proposeCommand(
         NamespaceCommand.newBuilder()
             .setCopy(copy.getId())
@@ -232,10 +232,10 @@ public final class NamespaceReconciler {
   }
 
   /**
-   * The hold refuses a Seal, so the destination is not needed unless it was activated. It may have
+   * The fence refuses a Seal, so the destination is not needed unless it was activated. It may have
    * copied lost entries, and a sender that saw a lost Seal could still activate it.
    */
-  private void endMove(CopyRecord held, ResourceRecord resource, Route route) throws IOException {
+  private void endMove(CopyRecord fenced, ResourceRecord resource, Route route) throws IOException {
     NamespaceRecord namespace = namespacesByName.get(route.getNamespace());
     if (namespace == null || unreachableNames.contains(namespace.getName())) {
       return;
@@ -251,25 +251,25 @@ public final class NamespaceReconciler {
       return;
     }
     if (Copies.wasActivated(staged)) {
-      supersedeCopy(held, resource, route);
+      supersedeCopy(fenced, resource, route);
     } else {
       environment.logWarning(
           "The move of %s is aborted, because its source may have lost entries"
               .formatted(resource.getName()));
-      releaseCopy(held, resource, route.getEpoch());
+      releaseCopy(fenced, resource, route.getEpoch());
     }
   }
 
   private void supersedeCopy(CopyRecord copy, ResourceRecord resource, Route successor)
       throws IOException {
     if (environment.getFeatureLevel() < FeatureLevel.RELEASE_0_4) {
-      // A later attempt finds a held copy again.
+      // A later attempt finds a fenced copy again.
       NamespaceCommand.Builder retire = NamespaceCommand.newBuilder().setCopy(copy.getId());
       retire.getRetireBuilder().setMoveEpoch(copy.getSuccessor().getEpoch());
       if (copy.hasSuccessor()) {
         environment.proposeCommand(retire.build());
       } else {
-        holdCopy(copy);
+        fenceCopy(copy);
       }
       return;
     }
@@ -282,7 +282,9 @@ public final class NamespaceReconciler {
     }
   }
 
-  /** Aborts every move up to {@code moveEpoch}, and then ends the hold if the copy stays listed. */
+  /**
+   * Aborts every move up to {@code moveEpoch}, and then ends the fence if the copy stays listed.
+   */
   private void releaseCopy(CopyRecord copy, ResourceRecord resource, long moveEpoch)
       throws IOException {
     CopyRecord record = copy;
@@ -294,9 +296,9 @@ public final class NamespaceReconciler {
     if (findRole(copy, resource).orElse(Role.PURGED) == Role.PURGED
         || (resource.getClosed() && !isHistoryRegistered)) {
       // A gateway that is cut off could write to it, or the report of a lost Purge could unlist it.
-      holdCopy(record);
+      fenceCopy(record);
     } else {
-      setHold(record, 0);
+      setFence(record, 0);
     }
   }
 
@@ -333,7 +335,7 @@ public final class NamespaceReconciler {
       environment.logWarning(
           "Copy %s serves no client until the directory answers, because %s exists"
               .formatted(Copies.formatId(copy.getId()), Copies.formatId(other.getId())));
-      holdCopy(copy);
+      fenceCopy(copy);
     } else if (Copies.isCurrent(other) && Copies.isAbortedFor(other, copy.getId().getEpoch())) {
       environment.proposeCommand(Copies.createDiscard(copy.getId()));
     }
@@ -368,14 +370,14 @@ public final class NamespaceReconciler {
     return DirectoryQuery.newBuilder().setLimit(PAGE_SIZE);
   }
 
-  /** Holds a copy for no particular move, and so refuses the Abort of each. */
-  private void holdCopy(CopyRecord copy) throws IOException {
-    setHold(copy, Math.max(copy.getId().getEpoch(), copy.getAbortedEpoch()) + 1);
+  /** Fences a copy for no particular move, and so refuses the Abort of each. */
+  private void fenceCopy(CopyRecord copy) throws IOException {
+    setFence(copy, Math.max(copy.getId().getEpoch(), copy.getAbortedEpoch()) + 1);
   }
 
-  private CopyRecord setHold(CopyRecord copy, long moveEpoch) throws IOException {
+  private CopyRecord setFence(CopyRecord copy, long moveEpoch) throws IOException {
     NamespaceCommand.Builder command = NamespaceCommand.newBuilder().setCopy(copy.getId());
-    command.getHoldClientsBuilder().setMoveEpoch(moveEpoch);
+    command.getSetRecoveryFenceBuilder().setMoveEpoch(moveEpoch);
     return copy.getUnconfirmedMoveEpoch() == moveEpoch
         ? copy
         : environment.proposeCommand(command.build());

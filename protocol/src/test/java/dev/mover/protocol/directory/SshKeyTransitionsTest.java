@@ -31,7 +31,7 @@ final class SshKeyTransitionsTest {
     assertThat(listActiveKeys()).isEmpty();
 
     script.assertAccepted(addKey("second", "eve", 5));
-    script.assertAcceptedWithoutEffect(DirectoryCommand.newBuilder().setRestoreSshKey(removed));
+    script.assertAcceptedWithoutEffect(DirectoryCommand.newBuilder().setMergeSshKey(removed));
 
     assertThat(listActiveKeys()).extracting(SshKey::getId).containsExactly("second");
     script.assertAccepted(revokeId("issuer"));
@@ -63,7 +63,7 @@ final class SshKeyTransitionsTest {
     keys.forEach(backup::mergeKey);
     Collections.shuffle(keys, random);
 
-    keys.forEach(key -> script.assertAccepted(DirectoryCommand.newBuilder().setRestoreSshKey(key)));
+    keys.forEach(key -> script.assertAccepted(DirectoryCommand.newBuilder().setMergeSshKey(key)));
 
     assertThat(script.state.listSshKeys()).hasSize(20).isEqualTo(backup.listAfter("", 100));
     assertThat(script.state.getSshKeyChecksum()).isEqualTo(backup.getChecksum());

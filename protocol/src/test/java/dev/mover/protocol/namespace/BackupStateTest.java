@@ -70,7 +70,7 @@ final class BackupStateTest {
         "store_backup { revoked_token_ids: ['b', 'c'] }",
         "store_backup { revoked_token_ids: ['a', 'b'] }");
     BackupState restored = new BackupState();
-    restored.restoreCheckpoint(copy.state.getBackup().createCheckpoint());
+    restored.loadCheckpoint(copy.state.getBackup().createCheckpoint());
 
     assertThat(restored.readPage("a", 1).getRevokedTokenIdsList()).containsExactly("b");
     assertThat(restored.getRevocationFingerprint())

@@ -37,7 +37,7 @@ final class CopyTransitionsTest {
 
   @Test
   void heldCopyServesNoClientAndCannotAbortUntilTheHoldEnds() {
-    source.expectAccepted(PIN, "hold_clients { move_epoch: 2 }");
+    source.expectAccepted(PIN, "set_recovery_fence { move_epoch: 2 }");
     source.expectRejected(ABORT);
     assertThat(Admission.checkRead(source.getRecord(), 0)).isEqualTo(AccessResponse.Status.RETRY);
     assertThat(
@@ -47,26 +47,27 @@ final class CopyTransitionsTest {
                 WriteRequest.getDefaultInstance(),
                 0))
         .isEqualTo(new Admission.Refused(AccessResponse.Status.RETRY));
-    source.expectAccepted("hold_clients {}", ABORT);
+    source.expectAccepted("set_recovery_fence {}", ABORT);
     assertThat(Admission.checkRead(source.getRecord(), 0)).isEqualTo(AccessResponse.Status.OK);
-    source.expectRejected("hold_clients { move_epoch: 2 }");
+    source.expectRejected("set_recovery_fence { move_epoch: 2 }");
   }
 
   @Test
   void holdRejectsACoordinatorsSeal() {
-    String seal = formatSeal(1, "d").replaceFirst("seal \\{", "seal { requires_no_hold: true");
-    source.expectAccepted(PIN, "hold_clients { move_epoch: 2 }");
+    String seal =
+        formatSeal(1, "d").replaceFirst("seal \\{", "seal { requires_no_recovery_fence: true");
+    source.expectAccepted(PIN, "set_recovery_fence { move_epoch: 2 }");
     source.expectRejected(seal);
-    source.expectAccepted("hold_clients {}", seal);
+    source.expectAccepted("set_recovery_fence {}", seal);
   }
 
   @Test
   void holdYieldsToSealAndToAMoveWithoutADestination() {
-    source.expectAccepted("hold_clients { move_epoch: 2 }", PIN, formatSeal(1, "d"));
+    source.expectAccepted("set_recovery_fence { move_epoch: 2 }", PIN, formatSeal(1, "d"));
     assertThat(source.getRecord().getUnconfirmedMoveEpoch()).isZero();
     destination.expectAccepted(
         "create { spec { kind: REPOSITORY } }",
-        "hold_clients { move_epoch: 3 }",
+        "set_recovery_fence { move_epoch: 3 }",
         "abort { move_epoch: 3 lacks_destination: true }");
   }
 

@@ -86,7 +86,7 @@ final class NamespaceReconcilerTest {
   @Test
   void purgeKeepsAHeldCopy() {
     cluster.writeFirstCopy(true);
-    cluster.updateFirstCopy(command -> command.getHoldClientsBuilder().setMoveEpoch(2));
+    cluster.updateFirstCopy(command -> command.getSetRecoveryFenceBuilder().setMoveEpoch(2));
 
     cluster.runSweep(createSweep());
 
@@ -120,7 +120,7 @@ final class NamespaceReconcilerTest {
     cluster.runSweep(sweep);
 
     assertThat(Resources.isLive(cluster.getResource()))
-        .isEqualTo(Copies.isCurrent(getCopy()) && !Admission.isHeld(getCopy()));
+        .isEqualTo(Copies.isCurrent(getCopy()) && !Admission.hasRecoveryFence(getCopy()));
   }
 
   @Test

@@ -8,7 +8,7 @@ import dev.mover.protocol.CopyLocation.Role;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.DirectoryCommand;
-import dev.mover.protocol.DirectoryCommand.RestoreResource;
+import dev.mover.protocol.DirectoryCommand.ReconcileResource;
 import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.MoveRecord;
@@ -34,7 +34,7 @@ final class RebuildPlannerTest {
       new SweepPolicy(Duration.ZERO, Duration.ZERO, Duration.ZERO);
 
   private ScriptedCluster cluster = ScriptedCluster.createWithResource();
-  private final List<RestoreResource> laterResources = new ArrayList<>();
+  private final List<ReconcileResource> laterResources = new ArrayList<>();
   private boolean hasPendingDeletions;
 
   @Test
@@ -163,7 +163,7 @@ final class RebuildPlannerTest {
     ReconciliationPlanner second = createPlanner(secondId);
     second.addExistingCopy("ns-3", new NamespaceStateMachine().apply(create.build()).getRecord());
     assertThat(second.planNext(false)).isEmpty();
-    RestoreResource restore = second.createCommand().orElseThrow();
+    ReconcileResource restore = second.createCommand().orElseThrow();
 
     laterResources.add(restore);
     rebuildDirectory();
@@ -261,7 +261,7 @@ final class RebuildPlannerTest {
         command -> command.getBeginRebuildBuilder().addPreviousDirectoryIds("erased"));
     fenceNamespaces(NAMESPACES);
     laterResources.forEach(
-        later -> cluster.updateDirectory(command -> command.setRestoreResource(later)));
+        later -> cluster.updateDirectory(command -> command.setReconcileResource(later)));
     cluster.updateDirectory(DirectoryCommand.Builder::getFinishRebuildBuilder);
 
     cluster.updateDirectory(
@@ -305,10 +305,10 @@ final class RebuildPlannerTest {
               ? reply.result().getRecord()
               : CopyRecord.newBuilder().setId(((Step.ReadCopy) step.get()).copy()).build());
     }
-    RestoreResource restore = planner.createCommand().orElseThrow();
-    cluster.updateDirectory(command -> command.setRestoreResource(restore));
+    ReconcileResource restore = planner.createCommand().orElseThrow();
+    cluster.updateDirectory(command -> command.setReconcileResource(restore));
     laterResources.forEach(
-        later -> cluster.updateDirectory(command -> command.setRestoreResource(later)));
+        later -> cluster.updateDirectory(command -> command.setReconcileResource(later)));
     cluster.updateDirectory(DirectoryCommand.Builder::getFinishRebuildBuilder);
     return restore.getMovesList().stream().map(cluster::readMove).toList();
   }

@@ -18,7 +18,7 @@ final class AccessResponses {
         .setStatus(status)
         .setRecord(record)
         .setMessage(
-            status == AccessResponse.Status.RETRY && Admission.isHeld(record)
+            status == AccessResponse.Status.RETRY && Admission.hasRecoveryFence(record)
                 ? "its recovered namespace has yet to learn whether the destination of its move is active"
                 : Objects.toString(message, ""))
         .build();

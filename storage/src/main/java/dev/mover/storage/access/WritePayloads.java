@@ -69,7 +69,7 @@ final class WritePayloads implements PayloadFiles, Closeable {
   @Override
   public Payload addPayload(Path temporaryFile) throws IOException {
     Payload payload = store.addPayload(temporaryFile);
-    store.holdPayloads(List.of(payload));
+    store.retainPayloads(List.of(payload));
     payloads.add(payload);
     return payload;
   }

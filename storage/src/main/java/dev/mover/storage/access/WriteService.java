@@ -142,7 +142,7 @@ public final class WriteService {
    */
   private Optional<AccessResponse> checkBeforeBody(WriteRequest request, CopyRecord record)
       throws IOException {
-    if (Admission.isHeld(record)) {
+    if (Admission.hasRecoveryFence(record)) {
       return Optional.of(createRetry(record, ""));
     }
     AccessResponse.Status ownership = Admission.checkOwnership(record);

@@ -118,7 +118,7 @@ public final class CommandService {
           APPEND,
           FAST_FORWARD,
           FINISH_FORK,
-          HOLD_CLIENTS,
+          SET_RECOVERY_FENCE,
           MARK_CLOSED_BEFORE_RECOVERY,
           RECORD_SEAL_CHECK,
           OPERATION_NOT_SET ->

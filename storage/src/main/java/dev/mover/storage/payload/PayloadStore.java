@@ -58,7 +58,7 @@ public final class PayloadStore implements PayloadFiles {
    * The payloads of this leader's writes in progress. A write whose entry was rejected is proposed
    * again, and no follower could append that entry if the payload had been deleted with the first.
    */
-  private final Set<String> heldIds = ConcurrentHashMap.newKeySet();
+  private final Set<String> retainedIds = ConcurrentHashMap.newKeySet();
 
   public PayloadStore(Path dataDirectory) throws IOException {
     this(dataDirectory, Ticker.systemTicker());
@@ -123,7 +123,7 @@ public final class PayloadStore implements PayloadFiles {
   synchronized void deleteUnusedPayloads(long firstRetainedIndex, long lastIndex)
       throws IOException {
     for (Map.Entry<String, Reference> entry : List.copyOf(references.entrySet())) {
-      if (heldIds.contains(entry.getKey())) {
+      if (retainedIds.contains(entry.getKey())) {
         continue;
       }
       Reference reference = entry.getValue();
@@ -153,7 +153,7 @@ public final class PayloadStore implements PayloadFiles {
           id,
           (_, current) ->
               current.index() == 0
-                      && !heldIds.contains(id)
+                      && !retainedIds.contains(id)
                       && ticker.read() - current.createdNanos() >= minAge.toNanos()
                   ? raiseIndex(current, lastIndex)
                   : current);
@@ -189,12 +189,12 @@ public final class PayloadStore implements PayloadFiles {
   }
 
   /** Keeps {@code payloads} until {@link #releasePayloads}, however far the log is truncated. */
-  public void holdPayloads(List<Payload> payloads) {
-    payloads.forEach(payload -> heldIds.add(payload.getId()));
+  public void retainPayloads(List<Payload> payloads) {
+    payloads.forEach(payload -> retainedIds.add(payload.getId()));
   }
 
   public void releasePayloads(List<Payload> payloads) {
-    payloads.forEach(payload -> heldIds.remove(payload.getId()));
+    payloads.forEach(payload -> retainedIds.remove(payload.getId()));
   }
 
   /** Deletes {@code payloads}, which no entry refers to or ever will. */

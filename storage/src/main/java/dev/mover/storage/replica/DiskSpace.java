@@ -47,7 +47,7 @@ public final class DiskSpace {
   private final long reservedInodeCount;
   private final long reservedBytes;
   private final GroupSpace groupSpace;
-  private final AtomicLong heldBytes = new AtomicLong();
+  private final AtomicLong claimedBytes = new AtomicLong();
   private final AtomicLong unmeasuredBytes = new AtomicLong();
   private final AtomicLong unflushedBytes = new AtomicLong();
   private final AtomicLong unflushedInodeCount = new AtomicLong();
@@ -124,16 +124,18 @@ public final class DiskSpace {
   /** Reserves {@code byteCount} bytes if they fit beside the other reservations. */
   public Optional<Reservation> tryReserve(SpacePriority priority, long byteCount) {
     refresh();
-    return tryHold(byteCount, getAvailableBytes(priority) - byteCount);
+    return tryReserveWithin(byteCount, getAvailableBytes(priority) - byteCount);
   }
 
-  /** Reserves {@code byteCount} bytes unless the other reservations exceed {@code maxHeldBytes}. */
-  Optional<Reservation> tryHold(long byteCount, long maxHeldBytes) {
+  /**
+   * Reserves {@code byteCount} bytes unless the other reservations exceed {@code maxClaimedBytes}.
+   */
+  Optional<Reservation> tryReserveWithin(long byteCount, long maxClaimedBytes) {
     long previousBytes =
-        heldBytes.getAndUpdate(held -> held > maxHeldBytes ? held : held + byteCount);
-    return previousBytes > maxHeldBytes
+        claimedBytes.getAndUpdate(bytes -> bytes > maxClaimedBytes ? bytes : bytes + byteCount);
+    return previousBytes > maxClaimedBytes
         ? Optional.empty()
-        : Optional.of(() -> heldBytes.addAndGet(-byteCount));
+        : Optional.of(() -> claimedBytes.addAndGet(-byteCount));
   }
 
   /** Blocks until {@code priority} has space. To the group, that is a stalled disk. */

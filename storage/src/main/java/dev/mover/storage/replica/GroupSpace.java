@@ -68,9 +68,10 @@ public final class GroupSpace {
     long availableBytes =
         disk.getAvailableBytes(SpacePriority.CONTENT)
             - budget.getUsedBytes(MemoryPool.PENDING_CHANGES);
-    Optional<DiskSpace.Reservation> held = disk.tryHold(byteCount, availableBytes + allowanceBytes);
-    totalReservedBytes += held.isPresent() ? byteCount : 0;
-    return held.map(reservation -> () -> releaseWrite(reservation, byteCount));
+    Optional<DiskSpace.Reservation> claim =
+        disk.tryReserveWithin(byteCount, availableBytes + allowanceBytes);
+    totalReservedBytes += claim.isPresent() ? byteCount : 0;
+    return claim.map(reservation -> () -> releaseWrite(reservation, byteCount));
   }
 
   /**

@@ -148,7 +148,9 @@ public final class RestoreTransaction implements AutoCloseable {
     }
   }
 
-  /** Precedes the first modification of the files of {@code replica}, which the caller has locked. */
+  /**
+   * Precedes the first modification of the files of {@code replica}, which the caller has locked.
+   */
   void beginInPlace(Replica replica) throws IOException {
     context.incompleteMarkers().addMarker(replica.getId());
   }

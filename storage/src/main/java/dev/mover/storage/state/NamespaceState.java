@@ -432,8 +432,8 @@ public final class NamespaceState implements ReplicatedStateMachine<CommandResul
 
   private void installCheckpoint(NamespaceCheckpoint checkpoint) {
     NamespaceStateMachine installed = NamespaceStateMachine.fromCheckpoint(checkpoint.copies());
-    installed.getBackup().restoreCheckpoint(checkpoint.directoryBackup());
-    installed.restoreSealCheck(checkpoint.sealCheck());
+    installed.getBackup().loadCheckpoint(checkpoint.directoryBackup());
+    installed.loadSealCheck(checkpoint.sealCheck());
     installed.setTombstoneLookup(getTombstones()::findTombstone);
     records = installed;
     changeIndex = ChangeIndex.fromCheckpoint(checkpoint.copies(), checkpoint.index());

@@ -180,10 +180,11 @@ public final class ChangeFeed {
       state.requireSealCheck();
     }
     CopyRecord record = state.getRecords().getRecord(request.getCopy());
-    if (isBeginning && (!Copies.isCurrent(record) || Admission.isHeld(record))) {
+    if (isBeginning && (!Copies.isCurrent(record) || Admission.hasRecoveryFence(record))) {
       throw new RpcException(
           RpcException.Status.INVALID,
-          "the source is " + (Admission.isHeld(record) ? "held by a recovery" : record.getState()));
+          "the source is "
+              + (Admission.hasRecoveryFence(record) ? "fenced by a recovery" : record.getState()));
     }
     if (request.getWriterLimitBytesPerSecond() > 0) {
       throttle.setForkLimit(request.getCopy(), request.getWriterLimitBytesPerSecond());

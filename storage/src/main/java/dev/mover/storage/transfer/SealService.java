@@ -92,7 +92,11 @@ public final class SealService {
   /** Adds the source's digest to a Seal without a remainder, if the copy has its version. */
   public void completeSeal(NamespaceCommand.Builder command) throws IOException {
     NamespaceCommand.Seal.Builder seal =
-        command.getSealBuilder().clearRemainder().clearSourceDigest().setRequiresNoHold(true);
+        command
+            .getSealBuilder()
+            .clearRemainder()
+            .clearSourceDigest()
+            .setRequiresNoRecoveryFence(true);
     Optional<Replica> replica =
         replicas
             .findReplica(command.getCopy())

@@ -60,7 +60,7 @@ final class PayloadStoreTest {
 
   @Test
   void payloadOfWriteInProgressOutlivesItsRejectedEntry() throws IOException {
-    store.holdPayloads(List.of(payload));
+    store.retainPayloads(List.of(payload));
     store.retainPayload(payload, 5);
 
     store.deleteUnusedPayloads(8, 10);

@@ -22,6 +22,9 @@ final class DrainWindow {
    */
   static final int MIN_SIZE = 24;
 
+  /** The first move to each destination is the expensive one, and costs no other destination. */
+  private static final int DESTINATIONS_PER_INITIAL_MOVE = 4;
+
   /** The start also ends if its moves are long. */
   private static final Duration START_DOUBLING_TIME = Duration.ofMillis(750);
 
@@ -52,6 +55,7 @@ final class DrainWindow {
   private int roundMoveCount;
   private int maxConcurrentCount;
   private int size = INITIAL_SIZE;
+  private int initialSize = INITIAL_SIZE;
   private int startSize = INITIAL_SIZE;
 
   int getSize() {
@@ -66,10 +70,13 @@ final class DrainWindow {
   /** {@code drainAge} is the time since the drain has begun or changed its coordinator. */
   void advanceTime(Duration drainAge) {
     double doublingCount = (double) drainAge.toMillis() / (double) START_DOUBLING_TIME.toMillis();
-    startSize = Math.max(startSize, (int) (INITIAL_SIZE * Math.pow(2, doublingCount)));
+    startSize = Math.max(startSize, (int) (initialSize * Math.pow(2, doublingCount)));
   }
 
   void setDestinationCount(int destinationCount) {
+    initialSize =
+        Math.clamp(destinationCount / DESTINATIONS_PER_INITIAL_MOVE, INITIAL_SIZE, MIN_SIZE);
+    startSize = Math.max(startSize, initialSize);
     minBaseNanos =
         Math.max(
             MIN_BASE_DURATION.toNanos(),

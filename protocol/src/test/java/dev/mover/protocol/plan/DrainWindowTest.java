@@ -30,6 +30,19 @@ final class DrainWindowTest {
   }
 
   @Test
+  void startHasOneMoveForEveryFourDestinationsUpToTheMinimum() {
+    window.setDestinationCount(6);
+    assertThat(getSize()).isEqualTo(3);
+
+    window.setDestinationCount(59);
+    assertThat(getSize()).isEqualTo(14);
+    assertThat(window.getMaxTotalCount()).isEqualTo(14);
+
+    window.setDestinationCount(1_000);
+    assertThat(window.getMaxTotalCount()).isEqualTo(DrainWindow.MIN_SIZE);
+  }
+
+  @Test
   void sizeSettlesJustAboveWhatSaturatesTheNodes() {
     runRounds(Duration.ofMillis(200), /* saturatingCount= */ 60, /* concurrency= */ 256);
 

@@ -367,7 +367,7 @@ public final class BackgroundScheduler {
       PacedQueue queue, long diskPriority, long workRatePriority, DiskOperation<T> operation)
       throws IOException {
     Work work = Work.createMetadataWork(/* entersWindow= */ true);
-    admitDiskWork(queue, work, diskPriority, workRatePriority);
+    admitDiskWork(queue, work, WorkRateQueue.REPLICA_CHARGE, diskPriority, workRatePriority);
     return runAdmittedWork(new RunningWork(queue, work, REPLICA_ALLOWANCE_BYTES), operation);
   }
 
@@ -404,11 +404,11 @@ public final class BackgroundScheduler {
 
   private void admitDiskWork(PacedQueue queue, Work work) {
     long nowNanos = System.nanoTime();
-    admitDiskWork(queue, work, nowNanos, nowNanos);
+    admitDiskWork(queue, work, WorkRateQueue.createCharge(work), nowNanos, nowNanos);
   }
 
   private void admitDiskWork(
-      PacedQueue queue, Work work, long diskPriority, long workRatePriority) {
+      PacedQueue queue, Work work, Work rateCharge, long diskPriority, long workRatePriority) {
     TimeSlices.beginBackgroundWork();
     RunningWork outer = RUNNING_WORK.get();
     if (outer != null) {
@@ -421,7 +421,7 @@ public final class BackgroundScheduler {
             * Math.min(work.amount(), MAX_OPERATION_BYTES)
             / MAX_OPERATION_BYTES;
     sampleRunQueue();
-    workRate.awaitAdmission(WorkRateQueue.createCharge(work), workRatePriority + sizePenalty);
+    workRate.awaitAdmission(rateCharge, workRatePriority + sizePenalty);
     queue.awaitAdmission(work, diskPriority + sizePenalty);
   }
 

@@ -14,6 +14,12 @@ public final class WorkRateQueue extends AdmissionQueue {
   private static final long METADATA_COST_BYTES = 512 << 10;
   private static final long TRANSFER_COST_BYTES = 32 << 10;
 
+  /**
+   * Reading or unlinking a small replica needs no sync, and takes the processor time of about 128
+   * KiB of pieces; see journal/small-move-rate.md.
+   */
+  static final Work REPLICA_CHARGE = Work.createCharge(128 << 10);
+
   private static final double BURST_SECONDS = 0.02;
   private static final double BACKLOG_AVERAGE_SECONDS = 1;
 

@@ -37,6 +37,21 @@ final class ReclaimAdmissionTest {
   }
 
   @Test
+  void smallReplicaCostsTheClientsLimitAQuarterOfARestore() throws IOException {
+    WorkRateQueue limit = SCHEDULER.getWorkRate();
+    long initialAmount = limit.getAdmittedAmount();
+    SCHEDULER.awaitMetadataWrite();
+    long restoreAmount = limit.getAdmittedAmount() - initialAmount;
+
+    var _ = SCHEDULER.runReplicaRead(() -> SCHEDULER.runMetadataRead(() -> true));
+    var _ = SCHEDULER.runOldCopyRead(() -> true);
+    var _ = SCHEDULER.runReclaimRead(() -> true);
+    var _ = SCHEDULER.runReclaimWrite(() -> true);
+
+    assertThat(limit.getAdmittedAmount() - initialAmount).isEqualTo(2 * restoreAmount);
+  }
+
+  @Test
   void oldCopyYieldsToMovesInTheClientsLimit() throws InterruptedException {
     WorkRateQueue limit = SCHEDULER.getWorkRate();
     limit.setLimit(ClientLatencyController.MIN_RATE);

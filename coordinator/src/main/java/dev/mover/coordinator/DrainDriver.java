@@ -311,10 +311,14 @@ final class DrainDriver implements MoveObserver {
     SourceLoadMonitor source = new SourceLoadMonitor(cluster, drain.getNamespace());
     for (; !stopRequested; sleepUninterruptibly(TRANSFER_INTERVAL)) {
       if (drain.getState() == DrainRecord.State.RUNNING) {
-        source.startPoll();
+        source.startPoll(selectCriticalResources());
         adjustTransfers(source.takeIncrease());
       }
     }
+  }
+
+  private synchronized List<String> selectCriticalResources() {
+    return scheduler.selectCriticalResources();
   }
 
   private synchronized void adjustTransfers(SentPieces sentPieces) {

@@ -1,11 +1,12 @@
 package dev.mover.coordinator;
 
-import com.google.protobuf.Empty;
+import dev.mover.protocol.CountSentPiecesRequest;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.SentPieces;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.service.StorageMethods;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,14 +31,19 @@ final class SourceLoadMonitor {
     this.namespace = namespace;
   }
 
-  /** Asks each member that has answered its previous call. Does not wait for the answers. */
-  void startPoll() {
+  /**
+   * Asks each member that has answered its previous call, and tells it which pieces to send first.
+   * Does not wait for the answers.
+   */
+  void startPoll(List<String> criticalResourceIds) {
     if (!cluster.storage().isUpgraded(namespace)) {
       return;
     }
+    CountSentPiecesRequest request =
+        CountSentPiecesRequest.newBuilder().addAllCriticalResourceIds(criticalResourceIds).build();
     for (NodeAddress member : cluster.topology().getMembers(namespace)) {
       if (pendingAddresses.add(member.getAddress())) {
-        Thread.startVirtualThread(() -> pollMember(member.getAddress()));
+        Thread.startVirtualThread(() -> pollMember(member.getAddress(), request));
       }
     }
   }
@@ -49,18 +55,14 @@ final class SourceLoadMonitor {
     return result;
   }
 
-  private void pollMember(String address) {
+  private void pollMember(String address, CountSentPiecesRequest request) {
     try {
       SentPieces total =
           cluster
               .topology()
               .getClient(namespace)
               .getRpcClient()
-              .call(
-                  address,
-                  StorageMethods.COUNT_SENT_PIECES,
-                  Empty.getDefaultInstance(),
-                  CALL_TIMEOUT);
+              .call(address, StorageMethods.COUNT_SENT_PIECES, request, CALL_TIMEOUT);
       SentPieces previous = totalsByAddress.put(address, total);
       if (previous != null) {
         addIncrease(previous, total);

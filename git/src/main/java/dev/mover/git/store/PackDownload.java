@@ -67,7 +67,7 @@ final class PackDownload {
       ParallelTasks.runAll(downloads, PackDirectory.CHUNK_CONCURRENCY, ChunkDownload::wasStored);
     }
     List<PieceTask> tasks = listTasks(downloads);
-    PieceWindow window = new PieceWindow(tasks.size());
+    PieceWindow window = new PieceWindow(tasks.size(), source::isCritical);
     window.fetchAll(
         Iterators.transform(tasks.iterator(), task -> awaitRequestTurn(task, window)),
         task -> task.chunk().fetchAndVerify(task.index(), task.prerequisite()));

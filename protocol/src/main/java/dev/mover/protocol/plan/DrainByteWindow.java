@@ -44,10 +44,13 @@ final class DrainByteWindow {
     return Math.ceilDiv(getSizeBytes(maxBytesPerSecond), 2 * MAX_BYTES_PER_MOVE);
   }
 
+  /** Returns the recent rate of all large moves. */
+  double getBytesPerSecond() {
+    return copiedBytesInPeriod / RATE_PERIOD.toSeconds();
+  }
+
   private long getSizeBytes(long maxBytesPerSecond) {
-    double sizeBytes =
-        Math.max(
-            probedSizeBytes, copiedBytesInPeriod * HORIZON.toMillis() / RATE_PERIOD.toMillis());
+    double sizeBytes = Math.max(probedSizeBytes, getBytesPerSecond() * HORIZON.toSeconds());
     if (maxBytesPerSecond > 0) {
       // With few moves, each has enough of the limit to outrun its writers.
       sizeBytes = Math.min(sizeBytes, (double) maxBytesPerSecond * HORIZON.toSeconds());

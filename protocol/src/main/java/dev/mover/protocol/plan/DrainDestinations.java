@@ -5,6 +5,7 @@ import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.directory.Placement;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -14,7 +15,7 @@ import java.util.Objects;
 /**
  * The backlog of each destination of a drain: its inbound moves, those of other drains and of
  * operators included, multiplied by how much slower it is than the others and by the requests that
- * the drain has sent it. Not thread-safe.
+ * the drain has sent it. The bytes for other namespaces on its hosts count too. Not thread-safe.
  */
 final class DrainDestinations {
   /** A move occupies several threads of its destination's leader. */
@@ -47,6 +48,9 @@ final class DrainDestinations {
 
   /** A report of free space lacks the moves that were committed during this many refreshes. */
   private static final int UNREPORTED_REFRESH_COUNT = 4;
+
+  /** The factor for the backlog of a destination on whose hosts a critical move runs. */
+  private static final double CRITICAL_FACTOR = 4;
 
   private static final class Load {
     long moveCount;
@@ -88,6 +92,15 @@ final class DrainDestinations {
     final Deque<Long> earlierArrivedBytes = new ArrayDeque<>();
 
     long maxAllocatedBytes;
+
+    /** For each of its hosts, the other destinations that have a member there. */
+    List<List<Destination>> neighborsByHost = List.of();
+
+    boolean isNearCriticalMove;
+
+    long getRemainingBytes() {
+      return own.remainingBytes + other.remainingBytes;
+    }
   }
 
   private final Map<String, Destination> destinations = new HashMap<>();
@@ -140,6 +153,43 @@ final class DrainDestinations {
               findMaxLatencyMicros(status) / (2.0 * typicalMicros + LATENCY_MARGIN_MICROS),
               1,
               MAX_RATIO);
+    }
+    refreshNeighbors(permitted);
+  }
+
+  /** A host of all destinations says nothing about the choice among them. */
+  private void refreshNeighbors(List<NamespaceStatus> permitted) {
+    Map<String, List<Destination>> destinationsByHost = new HashMap<>();
+    for (NamespaceStatus status : permitted) {
+      Destination destination = getDestination(status.getRecord().getName());
+      destination.neighborsByHost = new ArrayList<>();
+      status.getRecord().getMembersList().stream()
+          .map(ReplacementPlanner::getHost)
+          .distinct()
+          .forEach(
+              host ->
+                  destinationsByHost
+                      .computeIfAbsent(host, _ -> new ArrayList<>())
+                      .add(destination));
+    }
+    for (List<Destination> sharing : destinationsByHost.values()) {
+      if (sharing.size() < permitted.size()) {
+        sharing.forEach(
+            destination ->
+                destination.neighborsByHost.add(
+                    sharing.stream().filter(other -> !other.equals(destination)).toList()));
+      }
+    }
+  }
+
+  void setCriticalDestinations(List<String> namespaces) {
+    destinations.values().forEach(destination -> destination.isNearCriticalMove = false);
+    for (String namespace : namespaces) {
+      Destination destination = getDestination(namespace);
+      destination.isNearCriticalMove = true;
+      destination.neighborsByHost.stream()
+          .flatMap(List::stream)
+          .forEach(neighbor -> neighbor.isNearCriticalMove = true);
     }
   }
 
@@ -255,14 +305,25 @@ final class DrainDestinations {
     long backlog =
         DrainQueue.isSmall(sizeBytes)
             ? destination.own.moveCount + destination.other.moveCount + 1
-            : destination.own.remainingBytes
-                + destination.other.remainingBytes
+            : destination.getRemainingBytes()
+                + computeNeighborBytes(destination)
                 + (long) destination.catchUpBytes
                 + sizeBytes;
     double requestLoad =
         destination.requestsPerSecond
             / (BASE_REQUESTS_PER_SECOND + totalRequestsPerSecond / permittedCount);
-    return backlog * computeSlowness(destination) * (1 + requestLoad);
+    return backlog
+        * computeSlowness(destination)
+        * (1 + requestLoad)
+        * (destination.isNearCriticalMove ? CRITICAL_FACTOR : 1);
+  }
+
+  /** Returns the bytes that other namespaces have yet to receive on its busiest host. */
+  private static long computeNeighborBytes(Destination destination) {
+    return destination.neighborsByHost.stream()
+        .mapToLong(neighbors -> neighbors.stream().mapToLong(Destination::getRemainingBytes).sum())
+        .max()
+        .orElse(0);
   }
 
   /** A status is seconds old and most moves take milliseconds, so its move count is replaced. */

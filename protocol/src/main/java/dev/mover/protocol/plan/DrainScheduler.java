@@ -262,6 +262,20 @@ public final class DrainScheduler {
   }
 
   /**
+   * Returns the resource ids of the {@link CriticalMoves}. Until the next call, further moves avoid
+   * the hosts of their destinations.
+   */
+  public List<String> selectCriticalResources() {
+    List<DrainMove> moves =
+        CriticalMoves.selectMoves(
+            largeCandidatesByMoveId.keySet().stream().map(movesById::get).toList(),
+            queue.getQueuedBytes(),
+            byteWindow.getBytesPerSecond());
+    destinations.setCriticalDestinations(moves.stream().map(DrainMove::getDestination).toList());
+    return moves.stream().map(move -> move.getCandidate().resourceId()).toList();
+  }
+
+  /**
    * Returns the id of a move to abort, whose resource {@link #finishMove} then queues for another
    * destination.
    */

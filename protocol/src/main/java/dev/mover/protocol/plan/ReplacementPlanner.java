@@ -182,7 +182,7 @@ public final class ReplacementPlanner {
         : status.getReportsList().stream().noneMatch(member -> member.containsLabels(key));
   }
 
-  private static String getHost(NodeAddress node) {
-    return node.getAddress().substring(0, node.getAddress().lastIndexOf(':'));
+  static String getHost(NodeAddress node) {
+    return node.getAddress().substring(0, Math.max(0, node.getAddress().lastIndexOf(':')));
   }
 }

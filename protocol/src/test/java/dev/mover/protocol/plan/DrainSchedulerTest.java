@@ -309,6 +309,45 @@ final class DrainSchedulerTest {
   }
 
   @Test
+  void moveIsCriticalUntilItsRateWouldEndItWellBeforeTheDrain() {
+    NamespaceStatus[] namespaces = createDestinations(4);
+    setCandidates(4 * GIB, 4 * GIB + 1, 100 * MIB, 10 * MIB);
+    List<BeginMove> moves = beginMoves(namespaces);
+    scheduler.addCandidates(List.of(new Candidate("queued", 1, 20 * GIB, "acme/web")));
+    BeginMove fast = moves.get(0);
+    BeginMove slow = moves.get(1);
+    assertThat(scheduler.selectCriticalResources())
+        .containsExactly(fast.getResourceId(), slow.getResourceId());
+
+    for (int second = 1; second <= 10; second++) {
+      recordTransfer(fast, 100 * MIB * second, Duration.ofSeconds(second));
+      recordTransfer(slow, 10 * MIB * second, Duration.ofSeconds(second));
+    }
+
+    assertThat(scheduler.selectCriticalResources()).containsExactly(slow.getResourceId());
+  }
+
+  @Test
+  void otherMovesAvoidTheHostsOfACriticalMove() {
+    NamespaceStatus[] namespaces = createDestinations(3);
+    for (int index = 0; index < namespaces.length; index++) {
+      NamespaceStatus.Builder status = namespaces[index].toBuilder();
+      status.getRecordBuilder().addMembersBuilder().setAddress("common:700" + index);
+      status.getRecordBuilder().addMembersBuilder().setAddress("host" + index / 2 + ":710" + index);
+      namespaces[index] = status.build();
+    }
+    setCandidates(GIB);
+    assertThat(beginMoves(namespaces)).extracting(BeginMove::getDestination).containsOnly("ns-2");
+
+    setCandidates(10 * MIB);
+    assertThat(beginMoves(namespaces)).extracting(BeginMove::getDestination).containsOnly("ns-4");
+
+    assertThat(scheduler.selectCriticalResources()).hasSize(1);
+    setCandidates(1);
+    assertThat(beginMoves(namespaces)).extracting(BeginMove::getDestination).containsOnly("ns-4");
+  }
+
+  @Test
   void destinationWithASlowTransferReceivesNoFurtherMoveBeforeThatEnds() {
     NamespaceStatus[] namespaces = createDestinations(2);
     setConcurrency(256);

@@ -8,6 +8,7 @@ import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyIds;
 import dev.mover.protocol.CopyRecords;
+import dev.mover.protocol.CountSentPiecesRequest;
 import dev.mover.protocol.ExecuteBatchRequest;
 import dev.mover.protocol.ExecuteBatchResponse;
 import dev.mover.protocol.HandoverRequest;
@@ -72,8 +73,9 @@ public final class StorageMethods {
       new RpcMethod<>("storage.listBusyCopies", Empty.parser(), BusyCopies.parser());
 
   /** Served by any member. Needs feature level 4. */
-  public static final RpcMethod<Empty, SentPieces> COUNT_SENT_PIECES =
-      new RpcMethod<>("storage.countSentPieces", Empty.parser(), SentPieces.parser());
+  public static final RpcMethod<CountSentPiecesRequest, SentPieces> COUNT_SENT_PIECES =
+      new RpcMethod<>(
+          "storage.countSentPieces", CountSentPiecesRequest.parser(), SentPieces.parser());
 
   /** Served by any member: the DELETED old and purged copies whose replica it still has. */
   public static final RpcMethod<ListCopiesRequest, ListCopiesResponse> LIST_PENDING_DELETIONS =

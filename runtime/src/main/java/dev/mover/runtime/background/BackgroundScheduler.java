@@ -404,7 +404,8 @@ public final class BackgroundScheduler {
 
   private void admitDiskWork(PacedQueue queue, Work work) {
     long nowNanos = System.nanoTime();
-    admitDiskWork(queue, work, WorkRateQueue.createCharge(work), nowNanos, nowNanos);
+    Work rateCharge = WorkRateQueue.createCharge(PieceWork.getCurrent().applyDiscount(work));
+    admitDiskWork(queue, work, rateCharge, nowNanos, nowNanos);
   }
 
   private void admitDiskWork(
@@ -414,15 +415,23 @@ public final class BackgroundScheduler {
     if (outer != null) {
       outer.queue.finishWork(outer.work);
     }
-    // A cheap operation passes an expensive one that has waited for less than a second. Otherwise
-    // each of the dozens of operations on a small replica would wait for the whole queue.
-    long sizePenalty =
-        Duration.ofSeconds(1).toNanos()
+    sampleRunQueue();
+    workRate.awaitAdmission(
+        rateCharge,
+        workRatePriority + computeSizePenalty(PieceWork.getCurrent().applyDiscount(work)));
+    queue.awaitAdmission(work, diskPriority + computeSizePenalty(work));
+  }
+
+  /**
+   * A cheap operation passes an expensive one that has waited for less than a second. Otherwise
+   * each of the dozens of operations on a small replica would wait for the whole queue.
+   */
+  private static long computeSizePenalty(Work work) {
+    return PieceWork.getCurrent().isCritical()
+        ? 0
+        : Duration.ofSeconds(1).toNanos()
             * Math.min(work.amount(), MAX_OPERATION_BYTES)
             / MAX_OPERATION_BYTES;
-    sampleRunQueue();
-    workRate.awaitAdmission(rateCharge, workRatePriority + sizePenalty);
-    queue.awaitAdmission(work, diskPriority + sizePenalty);
   }
 
   /** The uplink needs the run queue's delay, whose intervals only the processors' queue ends. */

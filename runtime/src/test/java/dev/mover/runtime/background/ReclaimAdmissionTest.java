@@ -73,6 +73,48 @@ final class ReclaimAdmissionTest {
     assertThat(order.getFirst()).isEqualTo("move");
   }
 
+  @Test
+  void criticalPiecePassesOtherPiecesInTheClientsLimit() throws InterruptedException {
+    WorkRateQueue limit = SCHEDULER.getWorkRate();
+    limit.setLimit(ClientLatencyController.MIN_RATE);
+    limit.awaitAdmission(Work.createCharge(64 << 20), 0);
+    List<Boolean> order = new CopyOnWriteArrayList<>();
+    List<Thread> threads = new ArrayList<>();
+    for (int index = 0; index <= 10; index++) {
+      PieceWork piece = new PieceWork(/* isSent= */ false, /* isCritical= */ index == 10);
+      threads.add(
+          startWaiter(
+              () ->
+                  piece.runOperation(
+                      () -> SCHEDULER.runDiskWrite(1 << 20, () -> order.add(piece.isCritical())))));
+    }
+
+    for (Thread thread : threads) {
+      do {
+        limit.setLimit(64 << 20);
+      } while (!thread.join(Duration.ofMillis(10)));
+    }
+
+    assertThat(order).hasSize(threads.size());
+    assertThat(order.getLast()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 160", "false, 1056"})
+  void sentPieceTakesLessOfTheClientsLimit(boolean isSent, long expectedKibibytes)
+      throws IOException {
+    long initialLimitBytes = SCHEDULER.getWorkRate().getAdmittedAmount();
+    long initialDiskBytes = SCHEDULER.getDiskReads().getAdmittedAmount();
+
+    var _ =
+        new PieceWork(isSent, /* isCritical= */ false)
+            .runOperation(() -> SCHEDULER.runDiskRead(1 << 20, () -> true));
+
+    assertThat(SCHEDULER.getWorkRate().getAdmittedAmount() - initialLimitBytes)
+        .isEqualTo(expectedKibibytes << 10);
+    assertThat(SCHEDULER.getDiskReads().getAdmittedAmount() - initialDiskBytes).isEqualTo(1 << 20);
+  }
+
   /** Returns once {@code work} waits for the limit, which this renews meanwhile. */
   private static Thread startWaiter(Callable<Boolean> work) throws InterruptedException {
     Thread thread = Thread.ofPlatform().start(new FutureTask<>(work));

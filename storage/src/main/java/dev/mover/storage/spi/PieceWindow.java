@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 
 /**
  * The pieces that one restore requests at a time. Thread-safe.
@@ -21,13 +22,14 @@ import java.util.concurrent.atomic.AtomicReference;
  * <p>The window grows after each piece that took less than the target time and shrinks after any
  * other, so it settles at the transfer's rate multiplied by that time. The target exceeds the round
  * trip. More pieces would only wait in the senders' queues. Restores share a queue in proportion to
- * their windows, so one with many pieces left, which may be a drain's tail, has a higher minimum.
+ * their windows, so one with many pieces left has a higher minimum, and a critical one the highest.
  */
 public final class PieceWindow {
   private static final int MIN_SIZE = 2;
   private static final int INITIAL_SIZE = 4;
   private static final int MAX_SIZE = 128;
   private static final int MAX_MIN_SIZE = 8;
+  private static final int CRITICAL_MIN_SIZE = 16;
   private static final int REMAINING_PIECES_PER_SLOT = 32;
 
   /** The window exceeds this only while pieces spend less time in queues than on their path. */
@@ -38,6 +40,7 @@ public final class PieceWindow {
   /** A restore that starts behind the queue of others takes that queue for the round trip. */
   private static final long MAX_TARGET_NANOS = Duration.ofMillis(500).toNanos();
 
+  private final BooleanSupplier isCritical;
   private int size = INITIAL_SIZE;
   private int runningCount;
   private long remainingCount;
@@ -48,7 +51,8 @@ public final class PieceWindow {
   private final AtomicReference<Throwable> firstFailure = new AtomicReference<>();
 
   /** {@code pieceCount} may be an estimate. */
-  public PieceWindow(long pieceCount) {
+  public PieceWindow(long pieceCount, BooleanSupplier isCritical) {
+    this.isCritical = isCritical;
     remainingCount = pieceCount;
   }
 
@@ -105,7 +109,11 @@ public final class PieceWindow {
     boolean grows =
         durationNanos < targetNanos
             && (size < SHORT_PATH_SIZE || durationNanos < 2 * minDurationNanos);
-    int minSize = Math.clamp(--remainingCount / REMAINING_PIECES_PER_SLOT, MIN_SIZE, MAX_MIN_SIZE);
+    remainingCount--;
+    int minSize =
+        isCritical.getAsBoolean()
+            ? CRITICAL_MIN_SIZE
+            : Math.clamp(remainingCount / REMAINING_PIECES_PER_SLOT, MIN_SIZE, MAX_MIN_SIZE);
     size = Math.clamp(size + (grows ? 1 : -1), minSize, MAX_SIZE);
     monitor.leave();
   }

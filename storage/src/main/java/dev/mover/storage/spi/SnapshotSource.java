@@ -54,6 +54,11 @@ public interface SnapshotSource {
 
   void receivePiece(Piece piece, PieceWriter writer) throws IOException;
 
+  /** Returns whether the restore belongs to a move that may be the last of its drain. */
+  default boolean isCritical() {
+    return false;
+  }
+
   /**
    * Repeats a transfer that failed verification, with each member as the only sender, until one
    * succeeds. If none does, throws {@code corruption}, unless a member failed for another reason.

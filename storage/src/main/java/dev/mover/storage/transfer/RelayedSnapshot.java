@@ -2,6 +2,7 @@ package dev.mover.storage.transfer;
 
 import com.google.protobuf.ByteString;
 import dev.mover.rpc.RpcException;
+import dev.mover.runtime.background.PieceWork;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.storage.peer.InlineFetch;
 import dev.mover.storage.peer.OpenSnapshotResponse;
@@ -78,11 +79,21 @@ final class RelayedSnapshot implements SnapshotSource {
             ? relay.fetchPiece(piece)
             : relay.getSenders().fetchPiece(piece, soleSender)) {
       relay.recordVersion(content.version());
-      writer.writePiece(content.body().asByteBuffer());
+      sizeBytes =
+          new PieceWork(/* isSent= */ false, isCritical())
+              .runOperation(
+                  () -> {
+                    writer.writePiece(content.body().asByteBuffer());
+                    return content.body().getSizeBytes();
+                  });
       relay.markStored(piece);
-      sizeBytes = content.body().getSizeBytes();
     }
     observer.recordReceivedBytes(sizeBytes);
+  }
+
+  @Override
+  public boolean isCritical() {
+    return relay.getSenders().isCritical();
   }
 
   @Override

@@ -41,6 +41,8 @@ final class SenderGroup {
   /** Members merge packs independently, so some files exist only on the primary. */
   private final Set<Stripe> missingStripes = ConcurrentHashMap.newKeySet();
 
+  private volatile boolean isCritical;
+
   SenderGroup(
       PieceCalls calls,
       String nodeAddress,
@@ -105,6 +107,11 @@ final class SenderGroup {
     }
   }
 
+  /** Returns whether the source's latest answer has marked the move as critical. */
+  boolean isCritical() {
+    return isCritical;
+  }
+
   /** Returns how long a relay may be waiting for the source. */
   long getSlowestResponseNanos() {
     // Under an operator's limit, a piece may wait for its turn for any time.
@@ -153,7 +160,11 @@ final class SenderGroup {
         createRequest(sender, piece.request(), piece.minimumVersion()).setIsPiece(true).build();
     Optional<BulkResponse<PieceHeader>> response =
         calls.requestPiece(plan, sender, PeerMethods.FETCH_SNAPSHOT, request, isLate);
-    response.ifPresent(answer -> selector.recordRole(sender, answer.header().getSenderIsLeader()));
+    response.ifPresent(
+        answer -> {
+          selector.recordRole(sender, answer.header().getSenderIsLeader());
+          isCritical = answer.header().getIsCritical();
+        });
     Optional<PieceContent> content =
         response.map(answer -> new PieceContent(answer.body(), answer.header().getVersion()));
     content.ifPresent(received -> charge.recordBytes(received.body().getSizeBytes()));

@@ -20,6 +20,7 @@ import dev.mover.rpc.server.RpcExchange;
 import dev.mover.rpc.server.RpcServer;
 import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.runtime.background.PieceWork;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.memory.MemoryBudget;
 import dev.mover.runtime.memory.MemoryPool;
@@ -84,6 +85,10 @@ public final class SnapshotService {
   private final AtomicLong delayedPieceCount = new AtomicLong();
   private final Striped<Lock> openLocks = Striped.lazyWeakLock(4096);
 
+  /** The coordinator of a drain repeats them four times a second. */
+  private final Cache<String, Boolean> criticalResourceIds =
+      CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(1)).build();
+
   /** A late request must not open a session that nobody would close. */
   private final Cache<String, Boolean> closedSessionIds =
       CacheBuilder.newBuilder().expireAfterWrite(Duration.ofMinutes(1)).build();
@@ -116,11 +121,13 @@ public final class SnapshotService {
     server.registerBulk(PeerMethods.FETCH_SNAPSHOT, this::servePiece);
     server.register(
         StorageMethods.COUNT_SENT_PIECES,
-        _ ->
-            SentPieces.newBuilder()
-                .setPromptCount(promptPieceCount.get())
-                .setDelayedCount(delayedPieceCount.get())
-                .build());
+        request -> {
+          request.getCriticalResourceIdsList().forEach(id -> criticalResourceIds.put(id, true));
+          return SentPieces.newBuilder()
+              .setPromptCount(promptPieceCount.get())
+              .setDelayedCount(delayedPieceCount.get())
+              .build();
+        });
     server.register(
         PeerMethods.CLOSE_SNAPSHOT,
         request -> {
@@ -350,7 +357,9 @@ public final class SnapshotService {
       throws IOException, InterruptedException {
     Session session = prepareFetch(request);
     long startNanos = System.nanoTime();
-    long priority = startNanos + PIECE_DELAY_NANOS;
+    boolean isCritical =
+        criticalResourceIds.getIfPresent(session.replica().getId().getResourceId()) != null;
+    long priority = startNanos + (isCritical ? PIECE_DELAY_NANOS / 2 : PIECE_DELAY_NANOS);
     // A piece is read only when its turn has come, so a long queue takes no memory.
     BackgroundScheduler.PROCESS.awaitUplink(PIECE_ADMISSION_BYTES, priority);
     try (var _ =
@@ -359,8 +368,11 @@ public final class SnapshotService {
             .reserve(PieceContent.TYPICAL_BYTES, Deadline.NONE, exchange::checkNotCancelled)) {
       exchange.checkNotCancelled();
       try (BulkBody body =
-          PieceContent.collectBytes(
-              output -> serveRequest(session, request.getRequest(), output))) {
+          new PieceWork(/* isSent= */ true, isCritical)
+              .runOperation(
+                  () ->
+                      PieceContent.collectBytes(
+                          output -> serveRequest(session, request.getRequest(), output)))) {
         // The sending is not timed, since a slow receiver prolongs it too.
         boolean isPrompt = System.nanoTime() - startNanos <= MAX_PROMPT_PIECE_NANOS;
         (isPrompt ? promptPieceCount : delayedPieceCount).incrementAndGet();
@@ -368,6 +380,7 @@ public final class SnapshotService {
             PieceHeader.newBuilder()
                 .setVersion(getStoreVersion(session))
                 .setSenderIsLeader(group.getStatus().leader())
+                .setIsCritical(isCritical)
                 .build(),
             body,
             priority);

@@ -3,10 +3,11 @@ package dev.mover.storage.spi;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class PieceWindowTest {
-  private PieceWindow window = new PieceWindow(0);
+  private PieceWindow window = new PieceWindow(0, () -> false);
 
   @Test
   void windowSettlesWhereAPieceWaitsForTheTarget() {
@@ -41,13 +42,29 @@ class PieceWindowTest {
 
   @Test
   void restoreWithManyPiecesLeftKeepsALargerShareOfALongQueue() {
-    window = new PieceWindow(1_000);
+    window = new PieceWindow(1_000, () -> false);
     for (int index = 0; index < 500; index++) {
       completePiece(900);
     }
     assertThat(window.getSize()).isEqualTo(8);
 
     for (int index = 0; index < 450; index++) {
+      completePiece(900);
+    }
+    assertThat(window.getSize()).isEqualTo(2);
+  }
+
+  @Test
+  void criticalRestoreKeepsItsShareUntilItsLastPiece() {
+    AtomicBoolean isCritical = new AtomicBoolean(true);
+    window = new PieceWindow(50, isCritical::get);
+    for (int index = 0; index < 30; index++) {
+      completePiece(900);
+    }
+    assertThat(window.getSize()).isEqualTo(16);
+
+    isCritical.set(false);
+    for (int index = 0; index < 20; index++) {
       completePiece(900);
     }
     assertThat(window.getSize()).isEqualTo(2);

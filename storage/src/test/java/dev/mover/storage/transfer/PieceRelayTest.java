@@ -85,6 +85,7 @@ class PieceRelayTest {
     volatile boolean isCorrupt;
     volatile boolean lacksFile;
     volatile boolean isStalled;
+    volatile boolean isCritical;
     volatile boolean wasAskedToOpen;
 
     Sender() throws IOException {
@@ -115,7 +116,8 @@ class PieceRelayTest {
       sentCount.incrementAndGet();
       ByteString content = createContent(isCorrupt ? ByteString.EMPTY : request.getRequest());
       try (BulkBody body = BulkBody.collectBytes(content.size(), content::writeTo)) {
-        exchange.sendResponse(PieceHeader.getDefaultInstance(), body, System.nanoTime());
+        exchange.sendResponse(
+            PieceHeader.newBuilder().setIsCritical(isCritical).build(), body, System.nanoTime());
       }
     }
   }
@@ -406,6 +408,19 @@ class PieceRelayTest {
                   phaser.arriveAndAwaitAdvance();
                 }));
     assertThat(runCount).hasValue(3);
+  }
+
+  @Test
+  void restoreIsCriticalWhileTheSourceSaysSo() throws IOException {
+    startNodes(LARGE_HEAP_BYTES);
+    TransferPlan plan = createPlan().toBuilder().clearReceivers().build();
+    RelayedSnapshot source = createSource(plan, receivers.getFirst().relays.createRelay(plan));
+    for (int index = 0; index < 3; index++) {
+      boolean isCritical = index == 1;
+      senders.forEach(sender -> sender.isCritical = isCritical);
+      source.receivePiece(PIECES.get(index), _ -> {});
+      assertThat(source.isCritical()).isEqualTo(isCritical);
+    }
   }
 
   @Test

@@ -78,7 +78,7 @@ final class VolumeRestore {
 
   private void copyPass(SnapshotDelta delta) throws IOException {
     if (delta.getCoverage() == SnapshotDelta.Coverage.LISTED) {
-      new PieceWindow(countWrittenChunks(delta) / PIECE_CHUNKS)
+      new PieceWindow(countWrittenChunks(delta) / PIECE_CHUNKS, source::isCritical)
           .fetchAll(new PieceRanges(delta.getWritten()), ranges -> fetchChunks(ranges, delta));
       return;
     }
@@ -87,7 +87,7 @@ final class VolumeRestore {
     if (!files.findSumPages().isEmpty()) {
       source.reportResumption(piece -> canSupply(piece, delta.getVersion(), groups));
     }
-    new PieceWindow(groups.cardinality() / PIECE_GROUPS)
+    new PieceWindow(groups.cardinality() / PIECE_GROUPS, source::isCritical)
         .fetchAll(
             groups.stream().map(group -> group - group % PIECE_GROUPS).distinct().iterator(),
             firstGroup ->

@@ -1,0 +1,1 @@
+# The moves that end a drain

@@ -1,0 +1,39 @@
+package dev.mover.protocol.plan;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Selects the moves that may end after the rest of their drain. One move's rate is limited by one
+ * destination, so it cannot catch up once the others have ended.
+ */
+final class CriticalMoves {
+  /** More would only compete with each other, and lengthen the source's queues. */
+  private static final int MAX_COUNT = 4;
+
+  /** A move with less of the remaining bytes gets its share without help. */
+  private static final double MIN_REMAINING_FRACTION = 1.0 / 32;
+
+  /** A move should end this much sooner than the drain, since its read-back follows. */
+  private static final double RATE_MARGIN_FACTOR = 2;
+
+  private CriticalMoves() {}
+
+  /** {@code drainBytesPerSecond} is the recent rate of all {@code moves} together. */
+  static List<DrainMove> selectMoves(
+      Collection<DrainMove> moves, long queuedBytes, double drainBytesPerSecond) {
+    double drainBytes =
+        (double) (queuedBytes + moves.stream().mapToLong(DrainMove::getRemainingBytes).sum());
+    return moves.stream()
+        .filter(move -> DrainMove.isBulk(move.getCandidate()))
+        .filter(move -> move.getRemainingBytes() > MIN_REMAINING_FRACTION * drainBytes)
+        .filter(
+            move ->
+                move.getBytesPerSecond() * drainBytes
+                    <= RATE_MARGIN_FACTOR * move.getRemainingBytes() * drainBytesPerSecond)
+        .sorted(Comparator.comparingLong(DrainMove::getRemainingBytes).reversed())
+        .limit(MAX_COUNT)
+        .toList();
+  }
+}

@@ -49,13 +49,7 @@ class SshAcceptanceTest extends ClusterTestBase {
 
   @BeforeAll
   void addUser() throws IOException {
-    sshUrls =
-        cluster
-            .runMover("cluster", "status")
-            .get("sshUrls")
-            .valueStream()
-            .map(JsonNode::asText)
-            .toList();
+    sshUrls = cluster.listSshUrls();
     ada = SshUser.create(directory, gateway);
     Path file = directory.resolve("saved.pub");
     Files.writeString(
@@ -73,7 +67,7 @@ class SshAcceptanceTest extends ClusterTestBase {
     GitClient writer = ada.initRepository(getUrl(0, name), 2);
     writer.pushCommit(10 * MIB);
     GitClient follower = ada.cloneRepository(getUrl(1, name), 0);
-    try (SshdSessionFactory sessions = createJgitSessions();
+    try (SshdSessionFactory sessions = ada.createJgitSessions(sshUrls.getLast());
         Git jgit = cloneWithJgit(sessions, name);
         BackgroundClient pushes =
             new BackgroundClient(index -> writer.pushCommit(index % 8 == 0 ? MIB / 2 : 100));
@@ -251,7 +245,7 @@ class SshAcceptanceTest extends ClusterTestBase {
     String name = createEmptyRepository();
     GitClient writer = ada.initRepository(getUrl(0, name), 2);
     writer.pushCommit(100);
-    try (SshdSessionFactory sessions = createJgitSessions();
+    try (SshdSessionFactory sessions = ada.createJgitSessions(sshUrls.getLast());
         Git jgit = cloneWithJgit(sessions, name)) {
       for (int version : List.of(0, 2)) {
         jgit.getRepository().getConfig().setInt("protocol", null, "version", version);
@@ -445,20 +439,6 @@ class SshAcceptanceTest extends ClusterTestBase {
       lines.add(PacketLines.readLine(input));
     }
     return lines;
-  }
-
-  private SshdSessionFactory createJgitSessions() throws IOException {
-    // JGit's patterns do not match ports.
-    String hostKey = gateway.getJson("/ssh-host-key").get("publicKey").asText();
-    Files.writeString(
-        ada.directory().resolve("known_hosts"),
-        "[127.0.0.1]:" + URI.create(sshUrls.getLast()).getPort() + " " + hostKey + "\n",
-        StandardOpenOption.APPEND);
-    return new SshdSessionFactoryBuilder()
-        .setHomeDirectory(ada.directory().toFile())
-        .setSshDirectory(ada.directory().toFile())
-        .setConnectorFactory(null)
-        .build(null);
   }
 
   private static TransportConfigCallback useSessions(SshdSessionFactory sessions) {

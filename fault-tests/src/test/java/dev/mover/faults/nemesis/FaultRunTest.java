@@ -42,6 +42,9 @@ final class FaultRunTest {
             "LfsWrite OK",
             "LfsRead OK",
             "SshKeyUse OK",
+            "PolicyProbe OK",
+            "PolicyProbe REFUSED",
+            "ReflogRead OK",
             "FinalizeImport OK",
             "CompleteFeedRead OK");
     assertThat(report.moveCounts()).containsKey("COMPLETED");

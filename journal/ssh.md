@@ -60,7 +60,9 @@ The host key is derived from the cluster secret. A file would have to be copied 
 
 The library's output stream waits only for the channel's window, which the client chooses, so `ChannelOutput` waits for the socket. Reserving the input window of 2 MiB
 would allow 50 commands in a heap of 512 MiB, so `ChannelInput` charges only what is queued. A new connection displaces the oldest unauthenticated one, as in HTTP.
-Replies to requests other than data, such as keepalives, are not charged.
+Replies to other requests, such as keepalives, went to a queue without a limit. An independent test filled a heap of 256 MiB with 1.2 million of them in 20 s. A connection with 512 unsent packets is now closed.
+Suspending its reads instead could deadlock a key exchange, during which the library queues replies.
+That test also found two bad refusals. A disconnection inside `setAuthenticated` overtook the encrypted reply, so clients reported a corrupted MAC; and the library replaces the reason of a refused channel.
 
 ## Beside OpenSSH
 

@@ -1,5 +1,15 @@
 package dev.mover.faults.recovery;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import static org.assertj.core.api.Assertions.catchIOException;
+import org.apache.sshd.core.CoreModuleProperties;
+import org.apache.sshd.common.util.buffer.Buffer;
+import org.apache.sshd.common.keyprovider.FileKeyPairProvider;
+import org.apache.sshd.common.SshConstants;
+import org.apache.sshd.client.session.ClientSession;
+import org.apache.sshd.client.config.hosts.HostConfigEntryResolver;
+import org.apache.sshd.client.SshClient;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -141,6 +151,49 @@ final class SshRecoveryTest extends RecoveryTestBase {
   }
 
   @Test
+  void clientThatNeverReadsItsRepliesIsDisconnected() throws IOException {
+    try (SshClient ssh = startLibraryClient()) {
+      ClientSession session = openSession(ssh);
+      session.getIoSession().suspendRead();
+
+      // The replies are twice what the socket's buffers hold.
+      assertThatIOException()
+          .isThrownBy(
+              () -> {
+                for (int count = 0; count < 250_000; count++) {
+                  Buffer request = session.createBuffer(SshConstants.SSH_MSG_GLOBAL_REQUEST);
+                  request.putString("keepalive@openssh.com");
+                  request.putBoolean(true);
+                  session.writePacket(request).verify();
+                }
+              });
+    }
+
+    client.pushCommit(100);
+  }
+
+  /** The idle connections take the memory that is left, so both kinds of refusal occur. */
+  @Test
+  void userWhoseKeyHasUsedItsMemoryIsToldSo() throws IOException {
+    try (SshClient ssh = startLibraryClient()) {
+      assertThatIOException()
+          .isThrownBy(
+              () -> {
+                while (true) {
+                  ClientSession session = openSession(ssh);
+                  for (int count = 0; count < 60; count++) {
+                    session.createExecChannel("git-upload-pack '" + name + "'").open().verify();
+                  }
+                }
+              });
+      for (int count = 0; count < 5; count++) {
+        assertThat(client.tryGit("fetch").assertFailure()).contains("this key's share");
+        var _ = catchIOException(() -> openSession(ssh));
+      }
+    }
+  }
+
+  @Test
   void stoppingGatewayFinishesItsCommands() throws IOException {
     Process fetch = user.startSsh(getSshUrl().toString(), "git-upload-pack '" + name + "'");
     while (PacketLines.readLine(fetch.getInputStream()) != null) {}
@@ -159,6 +212,22 @@ final class SshRecoveryTest extends RecoveryTestBase {
     assertThat(fetch.onExit().join().exitValue()).isZero();
     stop.join();
     cluster.getCluster().start();
+  }
+
+  private SshClient startLibraryClient() {
+    SshClient ssh = SshClient.setUpDefaultClient();
+    ssh.setHostConfigEntryResolver(HostConfigEntryResolver.EMPTY);
+    ssh.setKeyIdentityProvider(new FileKeyPairProvider(user.getPrivateKeyFile()));
+    CoreModuleProperties.SOCKET_RCVBUF.set(ssh, 4096);
+    ssh.start();
+    return ssh;
+  }
+
+  @CanIgnoreReturnValue
+  private ClientSession openSession(SshClient ssh) throws IOException {
+    ClientSession session = ssh.connect(getSshUrl().toString()).verify().getSession();
+    session.auth().verify();
+    return session;
   }
 
   private long readMaxHeapBytes() {

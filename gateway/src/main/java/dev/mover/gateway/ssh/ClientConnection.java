@@ -1,5 +1,8 @@
 package dev.mover.gateway.ssh;
 
+import org.apache.sshd.common.util.buffer.Buffer;
+import org.apache.sshd.common.io.IoWriteFuture;
+import org.apache.sshd.common.SshException;
 import dev.mover.gateway.auth.Claims;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.runtime.memory.MemoryAccount;
@@ -27,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * after the authentication from the share of the key.
  */
 final class ClientConnection extends ServerSessionImpl {
+  static final String NO_MEMORY_REASON =
+      "SSH connections fill the gateway's memory, or this key's share of it, please retry";
+
   private static final int CONNECTION_BYTES = 128 << 10;
 
   /** Enough for a key exchange, and for 20 offers of the largest RSA keys. */
@@ -35,10 +41,14 @@ final class ClientConnection extends ServerSessionImpl {
   /** Longer than a client needs to authenticate and open its first channel. */
   private static final Duration FIRST_COMMAND_TIMEOUT = Duration.ofSeconds(5);
 
+  /** Each channel has a few unsent packets. More are replies to a client that does not read. */
+  private static final int MAX_UNSENT_PACKET_COUNT = 512;
+
   private final UserKeys keys;
   private final MemoryBudget budget;
   private final Deadline firstCommandDeadline = Deadline.after(FIRST_COMMAND_TIMEOUT);
   private final AtomicInteger channelCount = new AtomicInteger();
+  private final AtomicInteger unsentPacketCount = new AtomicInteger();
   private final Object memoryLock = new Object();
   private volatile boolean hasOpenedChannel;
   private volatile String fingerprint = "";
@@ -58,11 +68,7 @@ final class ClientConnection extends ServerSessionImpl {
     try {
       return !(key instanceof OpenSshCertificate) && keys.acceptsKey(KeyUtils.getFingerPrint(key));
     } catch (HttpError e) {
-      try {
-        disconnect(SshConstants.SSH2_DISCONNECT_SERVICE_NOT_AVAILABLE, e.getMessage());
-      } catch (IOException _) {
-        close(/* immediately= */ true);
-      }
+      disconnectWithReason(SshConstants.SSH2_DISCONNECT_SERVICE_NOT_AVAILABLE, String.valueOf(e.getMessage()));
       return false;
     }
   }
@@ -119,16 +125,49 @@ final class ClientConnection extends ServerSessionImpl {
     super.messageReceived(bytes);
   }
 
+  /** The library's queues, for the socket and for a key exchange, have no limit. */
+  @Override
+  public IoWriteFuture writePacket(Buffer packet) throws IOException {
+    if (unsentPacketCount.get() >= MAX_UNSENT_PACKET_COUNT) {
+      close(/* immediately= */ true);
+      throw new SshException("the client has not read " + MAX_UNSENT_PACKET_COUNT + " packets");
+    }
+    IoWriteFuture write = super.writePacket(packet);
+    unsentPacketCount.incrementAndGet();
+    return write.addListener(_ -> unsentPacketCount.decrementAndGet());
+  }
+
   /** The library lists a key only after it has verified the signature. */
   @Override
   public void setAuthenticated() throws IOException {
     fingerprint =
         KeyUtils.getFingerPrint(getAttribute(UserAuthPublicKey.AUTHENTICATED_KEYS).getLast());
     super.setAuthenticated();
+  }
+
+  /** The library calls {@link #setAuthenticated} between encrypting its reply and sending it. */
+  @Override
+  public IoWriteFuture signalAuthenticationSuccess(String username, String service, Buffer request)
+      throws Exception {
+    IoWriteFuture reply = super.signalAuthenticationSuccess(username, service, request);
     if (!tryReserveMemory()) {
-      disconnect(
-          SshConstants.SSH2_DISCONNECT_TOO_MANY_CONNECTIONS,
-          "SSH connections fill the gateway's memory, or this key's share of it, please retry");
+      disconnectIfIdle();
+    }
+    return reply;
+  }
+
+  /** Follows a refusal for lack of memory. Clients show the reason only of a disconnection. */
+  void disconnectIfIdle() {
+    if (channelCount.get() == 0) {
+      disconnectWithReason(SshConstants.SSH2_DISCONNECT_TOO_MANY_CONNECTIONS, NO_MEMORY_REASON);
+    }
+  }
+
+  private void disconnectWithReason(int code, String reason) {
+    try {
+      disconnect(code, reason);
+    } catch (IOException _) {
+      close(/* immediately= */ true);
     }
   }
 }

@@ -48,12 +48,13 @@ final class CommandChannel extends ChannelSession {
   protected OpenFuture doInit(Buffer buffer) {
     ChannelInput created = ChannelInput.tryCreate(this, connection.getAccount(), CHANNEL_BYTES);
     if (created == null) {
+      connection.disconnectIfIdle();
       OpenFuture refusal = new DefaultOpenFuture(this, futureLock);
       refusal.setException(
           new SshChannelOpenException(
               getChannelId(),
               SshConstants.SSH_OPEN_RESOURCE_SHORTAGE,
-              "SSH commands fill the gateway's memory, or this key's share of it, please retry"));
+              ClientConnection.NO_MEMORY_REASON));
       return refusal;
     }
     input = created;

@@ -16,14 +16,14 @@ A payload shares its inode with the pack, and stays as long as its entry. One th
 | **Retire every current file** | Chosen. Spares are deleted, the open segment is ended, and each existing segment is deleted instead of reused when a checkpoint releases it |
 
 An erasure truncates nothing. It asks for a checkpoint, and the usual retention decides. Overriding that retention would meet the five minutes beside a member that is catching up,
-but repeated purges could then make it start over for ever.
+but repeated purges could then make it start over for ever. That is an [open bug](bugs/erasure-waits-for-lagging-member.md).
 
 ## When
 
 | Cause | Delay |
 |---|---|
 | A purge or a prune | 30 s, so that a script that purges many resources causes few checkpoints |
-| The deletion of an old copy | 3 minutes, and 9 while a drain deletes copies. A later purge in another namespace could not reach this log |
+| The deletion of an old copy | 3 minutes, and 4 while a drain deletes copies; at first that was 9, which broke the five minutes. A later purge in another namespace could not reach this log |
 | A start or a state transfer | The same. It replaces a stored request, at the price of one more checkpoint for each start. Requesting it only with a loaded checkpoint missed a member that had none, whose tombstones rejected the replayed purge |
 
 An erasure costs one checkpoint and one preallocated segment of 16 MiB. In one measured run of an idle cluster, a pruned secret had left every file of its namespace after 34 s, and those of the namespace that it had moved from after 166 s.

@@ -1,5 +1,6 @@
 package dev.mover.replication;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -102,6 +103,32 @@ class RecoveryTest {
       follower.crash();
       follower.start();
       group.waitForNames(expected);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "erasure-waits-for-lagging-member", withExceptions = AssertionError.class)
+  void erasureDoesNotWaitForAMemberThatMakesNoProgress() throws IOException {
+    Map<String, String> settings =
+        Map.of("log.retentionTime", "100ms", "log.checkpointInterval", "100ms");
+    try (TestGroup group = TestGroup.start(directory, 3, settings)) {
+      TestNode leader = group.waitForLeader();
+      TestNode follower = group.getOtherMembers(leader).getFirst();
+      follower.crash();
+      var _ = group.proposeNames("a", 45);
+      group.waitUntil(
+          "the log is compacted", () -> leader.getLog().getStatus().firstRetainedIndex() > 45);
+      follower.start(state -> state.transferFails = true);
+      AtomicInteger transferCount = follower.getState().transferCount;
+      group.waitUntil("the transfer is retried", () -> transferCount.get() > 1);
+      var _ = group.proposeNames("secret", 45);
+
+      leader.getLog().requestErasure();
+
+      group.waitUntil("a checkpoint is taken", () -> leader.getState().getDurableIndex() > 90);
+      int expectedCount = transferCount.get() + 3;
+      group.waitUntil("the transfer is retried", () -> transferCount.get() > expectedCount);
+      assertThat(leader.getLog().getStatus().firstRetainedIndex()).isGreaterThan(90);
     }
   }
 

@@ -15,8 +15,11 @@ final class ErasureSchedule {
   /** The default interval of checkpoints. It leaves two minutes for one that an erasure needs. */
   static final Duration DELAY = Duration.ofMinutes(3);
 
-  /** That checkpoint would flush the replicas that a drain is deleting. */
-  private static final Duration DRAIN_DELAY = DELAY.multipliedBy(3);
+  /**
+   * That checkpoint would flush the replicas that a drain is deleting, so it is as late as the
+   * promised five minutes allow.
+   */
+  private static final Duration DRAIN_DELAY = Duration.ofMinutes(4);
 
   private final Stopwatch sinceRequest;
   private final Stopwatch sinceUrgentRequest;

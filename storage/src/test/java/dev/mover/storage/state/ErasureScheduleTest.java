@@ -32,6 +32,14 @@ final class ErasureScheduleTest {
   }
 
   @Test
+  void drainLeavesOneOfTheFiveMinutesForTheCheckpoint() {
+    schedule.requestErasure();
+    nowNanos += Duration.ofMinutes(4).toNanos();
+
+    assertThat(schedule.pollErasure(/* isDeletingInBulk= */ true)).isTrue();
+  }
+
+  @Test
   void laterRequestsDoNotPostponeAnErasure() {
     schedule.requestErasure();
     nowNanos += ErasureSchedule.DELAY.toNanos() - 1;

@@ -29,10 +29,26 @@ and the last remainder while it refuses to decide other writes. Their gateways h
 
 A prune leaves the digest unchanged, so only the version tells `Seal` that a destination lacks it. That suffices, as for any payload.
 
-A push that needs garbage would be refused by its second validation. So the prune waits, after its bulk pack, for every write that has begun. One that is still at its client or gateway cannot be seen;
-`--prune` with a duration longer than any push covers it, because the ref that it builds on was advertised within that time.
+A push that needs garbage would be refused by its second validation. So the prune waits, after its bulk pack, for every write that has begun.
 
 "Young" is a position in the reflog, not a time for each entry: all entries after the oldest young one are kept, and an entry is old only by the clocks of both the gateway and the leader. `0s` reads no clock.
+
+## Pushes that have not reached storage
+
+At first a prune could not see a push that was in its `pre-push` hook or its upload. If a ref that it built on was deleted meanwhile, it failed with `missing necessary objects`. Nothing was lost, but it had to be repeated.
+
+| Option | Assessment |
+|---|---|
+| A minimum for `--prune` | A secret would stay for that time, and a push can last longer. Not built |
+| The leader counts advertisements and pushes | A push with nothing to send never follows its advertisement, so only a timeout could end it. A new leader knows nothing. Not built |
+| The prune asks every gateway | Gateways serve no calls from other nodes. Not built |
+| **Gateways announce their slow pushes** | Chosen (`PushAnnouncer`). A read that is repeated every 500 ms for each repository with a push older than 250 ms, so it follows moves and leader changes |
+
+No message ends an announcement. A prune that finds one from the last 30 s listens for 3 s, and repeats that for up to 10 s while the oldest push predates an entry that it would drop.
+Then it keeps the reflog from that push's start on, and says so. Waiting without a limit would let one stalled client block an erasure.
+
+Over SSH a push is a session. Over HTTP it lasts from the advertisement until the connection closes or carries another request. A proxy's connection outlives the client, so its advertisements do not count.
+A leader learns of a push up to 750 ms after its start, and up to 500 ms after a move or an election. A prune that begins in that time does not see it.
 
 ## Checks
 
@@ -47,7 +63,7 @@ JGit's `PackWriter` searches and writes. It takes sort keys only from an `Object
 Its own walk would refuse some trees that git and the store accept, and could not stop at the objects of an earlier pack.
 
 Deltas of a large push or an earlier repack are copied, and those of small pushes are searched anew. No record says which are which, but such a search writes all commits first,
-so the runs of commits in a merged pack mark its pushes. LFS objects are copied, and never dropped: only a scan of every small blob could prove one unreferenced, and its upload precedes its push.
+so the runs of commits in a merged pack mark its pushes. LFS objects are copied, unless they were [removed from the index](lfs.md#erasing-an-object).
 
 ## Measurements
 

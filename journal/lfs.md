@@ -33,6 +33,22 @@ The limit of a million objects is extrapolated from that.
 
 Without an object the head is empty: the manifest, the digest, the files and the requests of a push or a move are the same as before. That was not timed.
 
+## Erasing an object
+
+At first a secret in LFS survived every prune, and only a new repository could be rid of it.
+
+| Option | Why not |
+|---|---|
+| A prune drops each object that no pointer names | An upload precedes its push, by any time after `git lfs push --all`, and no push is checked for its pointers. The loss would be silent |
+| It drops those that only pruned pointers name | A client that is told "already present" uploads nothing, and then pushes a pointer to the dropped object |
+| A list of removed oids in the manifest | The segments would still reach the content |
+| **The prune lists the unreferenced objects, and the operator names those to erase** | Chosen |
+
+`--erase-lfs` is an ordinary write before the prune. It rewrites the segments that have such an object and the commits after them, and the prune then finds the content unreachable.
+It is prepared again if a segment was added meanwhile, or an upload precedes it in its batch; otherwise it would lose that upload.
+
+An import whose source lacks an object still exits with 0, and names it. Git-lfs fetches only the objects of recent commits, and many sources keep them on another server, so released versions imported such repositories too.
+
 ## Transfers
 
 `bench/lfs-transfers.sh` with git-lfs 3.3.0, whose default is 8 transfers at a time. All nodes shared one disk and 32 cores with other work (load average 20–114). Seconds, three runs after a warm-up.

@@ -260,6 +260,7 @@ paths:
               properties:
                 name: {type: string}
                 pruneMillis: {type: integer, format: int64, description: Also erases the objects that neither a ref nor a younger reflog entry reaches}
+                eraseLfsOids: {type: array, maxItems: 100, items: {type: string}, description: LFS objects that the prune also erases}
       responses:
         '200':
           description: Success
@@ -1743,14 +1744,22 @@ components:
         remainingCopies: {type: array, items: {$ref: '#/components/schemas/RemainingCopy'}}
     Repack:
       type: object
-      required: [id, name, version, oldSizeBytes, newSizeBytes, keptLfsObjects]
+      required: [id, name, version, oldSizeBytes, newSizeBytes, keptObjectsForPush, unreferencedLfsObjectCount, unreferencedLfsObjects]
       properties:
         id: {type: string}
         name: {type: string}
         version: {type: integer, format: int64}
         oldSizeBytes: {type: integer, format: int64}
         newSizeBytes: {type: integer, format: int64}
-        keptLfsObjects: {type: boolean}
+        keptObjectsForPush: {type: boolean, description: The prune has kept objects that a push in flight may need}
+        unreferencedLfsObjectCount: {type: integer, format: int64, description: 'After a prune, the LFS objects that no pointer names'}
+        unreferencedLfsObjects: {type: array, description: Up to 100 of them, items: {$ref: '#/components/schemas/LfsObject'}}
+    LfsObject:
+      type: object
+      required: [oid, sizeBytes]
+      properties:
+        oid: {type: string}
+        sizeBytes: {type: integer, format: int64}
     RepackStatus:
       type: object
       required: [complete, pendingReplicas, remainingCopies]

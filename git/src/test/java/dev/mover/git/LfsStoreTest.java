@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import dev.mover.git.lfs.LfsOids;
 import dev.mover.git.proto.LfsObject;
 import dev.mover.git.proto.LfsQuery;
 import dev.mover.git.proto.LfsResponse;
 import dev.mover.git.proto.PolicyUpdate;
 import dev.mover.git.proto.PushOutcome;
+import dev.mover.git.proto.RepackOutcome;
 import dev.mover.git.wire.GitRequests;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.ImportCondition;
@@ -18,6 +20,7 @@ import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.PreparedWrite;
 import dev.mover.storage.spi.ReadFallback;
+import dev.mover.storage.spi.RetryableException;
 import dev.mover.storage.spi.SavedDataTarget;
 import dev.mover.storage.spi.VersionedDigest;
 import java.io.IOException;
@@ -29,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -229,6 +233,99 @@ class LfsStoreTest extends RepositoryFixture {
                     repository.directory, base, TestRepository.SPEC))
         .isInstanceOf(CorruptCopyException.class)
         .hasMessageContaining("is missing");
+  }
+
+  /** The first segment loses every object, the second one, and the newest entries one. */
+  @Test
+  void removalAndPruneDropExactlyTheNamedObjects() throws IOException {
+    List<byte[]> kept = new ArrayList<>();
+    List<byte[]> removed = new ArrayList<>();
+    for (int index = 0; index < 110; index++) {
+      (index < 33 || index == 100 ? removed : kept)
+          .add(uploadRandomObject(index == 32 || index == 50 ? PAYLOAD_BYTES : 100));
+    }
+    assertObjects(Stream.concat(kept.stream(), removed.stream()).toList());
+    int objectCount = repository.listStoredIds().size();
+
+    assertThat(repository.commitWrite(prepareRemoval(removed))).isEmpty();
+
+    assertObjects(kept);
+    repository.restartStore();
+    repository.verifyFiles();
+    repository.finishRepack(repository.preparePrune(Duration.ZERO));
+    assertThat(repository.listStoredIds())
+        .hasSize(objectCount - removed.size() - PAYLOAD_BYTES / CHUNK_BYTES);
+    VersionedDigest pruned = repository.store.getVersionedDigest();
+    assertThat(repository.commitWrite(prepareRemoval(removed))).isEmpty();
+    assertThat(repository.store.getVersionedDigest().digest()).isEqualTo(pruned.digest());
+    for (byte[] content : removed) {
+      assertThat(repository.commitWrite(prepareUpload(content))).isEmpty();
+    }
+    assertObjects(Stream.concat(kept.stream(), removed.stream()).toList());
+    repository.verifyFiles();
+  }
+
+  @Test
+  void removalLosesNoUploadThatFollowsItsPreparation() throws IOException {
+    List<byte[]> removed = List.of(uploadRandomObject(100));
+    List<byte[]> kept = new ArrayList<>();
+    try (PreparedWrite removal = prepareRemoval(removed);
+        PreparedWrite upload = prepareUpload(createContent(100))) {
+      assertThatThrownBy(() -> repository.store.decideWrites(List.of(upload, removal)))
+          .isInstanceOf(RetryableException.class);
+    }
+    try (PreparedWrite removal = prepareRemoval(removed)) {
+      for (int count = 0; count < 32; count++) {
+        kept.add(uploadRandomObject(100));
+      }
+      assertThatThrownBy(() -> repository.commitWrite(removal))
+          .isInstanceOf(RetryableException.class);
+    }
+    PreparedWrite removal = prepareRemoval(removed);
+    kept.add(uploadRandomObject(100));
+
+    assertThat(repository.commitWrite(removal)).isEmpty();
+
+    assertObjects(kept);
+  }
+
+  @Test
+  void pruneNamesTheObjectsThatNoRemainingPointerNames() throws IOException {
+    List<ByteString> oids = new ArrayList<>();
+    for (int index = 0; index < 70; index++) {
+      oids.add(computeOid(uploadRandomObject(100)));
+      Files.writeString(
+          client.directory.resolve(index + ".bin"),
+          "version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize 100\n"
+              .formatted(LfsOids.formatOid(oids.getLast())));
+    }
+    String push = "git push -qf origin HEAD";
+    client.runScript("rm 3.bin; git add .; git commit -qm first; git rm -q 4.bin");
+    client.runScript("git commit -qm second; " + push + "; git reset -q --soft HEAD^");
+    client.runScript("git rm -qf 69.bin; git commit -q --amend -m rewritten; " + push);
+
+    RepackOutcome outcome =
+        RepackOutcome.parseFrom(repository.commitWrite(repository.preparePrune(Duration.ZERO)));
+
+    assertThat(outcome.getUnreferencedLfsObjectCount()).isEqualTo(3);
+    assertThat(outcome.getUnreferencedLfsObjectsList())
+        .extracting(LfsObject::getOid)
+        .containsExactlyInAnyOrder(oids.get(3), oids.get(4), oids.get(69));
+    assertThat(listOids()).hasSize(70);
+  }
+
+  private void assertObjects(List<byte[]> contents) throws IOException {
+    assertThat(listOids())
+        .containsExactlyInAnyOrderElementsOf(
+            contents.stream().map(LfsStoreTest::computeOid).toList());
+    for (byte[] content : contents) {
+      assertThat(download(content, 0, Long.MAX_VALUE)).isEqualTo(content);
+    }
+  }
+
+  private PreparedWrite prepareRemoval(List<byte[]> contents) throws IOException {
+    return repository.prepareWrite(
+        GitRequests.encodeLfsRemoval(contents.stream().map(LfsStoreTest::computeOid).toList()));
   }
 
   private void openReplica(Path directory) throws IOException {

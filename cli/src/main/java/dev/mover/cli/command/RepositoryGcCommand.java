@@ -11,6 +11,7 @@ import dev.mover.runtime.text.Sizes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,13 @@ final class RepositoryGcCommand extends BaseCommand {
   private @Nullable Duration pruneAge;
 
   @Option(
+      names = "--erase-lfs",
+      paramLabel = "OID",
+      split = ",",
+      description = "With --prune: also erase these LFS objects, even if a pointer names them.")
+  private @Nullable List<String> erasedLfsOids;
+
+  @Option(
       names = "--wait",
       description = "Wait until every replica has checked the result and deleted its old packs.")
   private boolean waits;
@@ -51,6 +59,7 @@ final class RepositoryGcCommand extends BaseCommand {
                 new RequestFields()
                     .add("name", name)
                     .add("pruneMillis", pruneAge == null ? null : pruneAge.toMillis())
+                    .add("eraseLfsOids", erasedLfsOids)
                     .toMap());
     if (waits) {
       result.setAll((ObjectNode) awaitReplicas(client, result));
@@ -64,11 +73,31 @@ final class RepositoryGcCommand extends BaseCommand {
                     name,
                     Sizes.format(result.path("oldSizeBytes").asLong()),
                     Sizes.format(result.path("newSizeBytes").asLong())));
-    if (pruneAge != null && result.path("keptLfsObjects").asBoolean()) {
-      getOutput()
-          .printNotice("warning: a prune keeps every LFS object, even one that no commit names");
-    }
+    printKeptObjects(result);
     ResourceCommands.printRemainingCopies(getOutput(), result);
+  }
+
+  private void printKeptObjects(JsonNode result) {
+    if (result.path("keptObjectsForPush").asBoolean()) {
+      getOutput()
+          .printNotice(
+              "warning: a push in flight may need unreachable objects, so they were kept; repeat the command after it has ended");
+    }
+    long lfsObjectCount = result.path("unreferencedLfsObjectCount").asLong();
+    if (lfsObjectCount > 0) {
+      getOutput()
+          .printNotice(
+              "warning: LFS objects that no pointer names were kept (%d), because an upload precedes its push; to erase one, add --erase-lfs OID"
+                  .formatted(lfsObjectCount));
+    }
+    for (JsonNode object : result.path("unreferencedLfsObjects")) {
+      getOutput()
+          .printNotice(
+              "  %s (%s)"
+                  .formatted(
+                      object.path("oid").asText(),
+                      Sizes.format(object.path("sizeBytes").asLong())));
+    }
   }
 
   private JsonNode awaitReplicas(ApiClient client, JsonNode repack) throws IOException {

@@ -1,8 +1,7 @@
 package dev.mover.cli.importer;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import com.google.protobuf.ByteString;
+import dev.mover.git.lfs.LfsOids;
 import dev.mover.git.pack.verify.SmallBlobScan;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,8 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.eclipse.jgit.errors.MissingObjectException;
 import org.eclipse.jgit.lib.Constants;
@@ -28,13 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds Git LFS pointers by their content, because a mirror has no other trace of LFS. */
 final class LfsPointers {
-  private static final int MAX_POINTER_BYTES = 1024;
-
-  /** The version line of any release, extension lines, and the object id. */
-  private static final Pattern POINTER =
-      Pattern.compile(
-          "version https?://\\S+\\r?\\n(ext-.*\\r?\\n)*oid sha256:(?<oid>\\p{XDigit}{64})\\r?\\n");
-
   private LfsPointers() {}
 
   /**
@@ -97,7 +87,10 @@ final class LfsPointers {
             : !indexFile.equals(file)
                 && Files.exists(indexFile)
                 && SmallBlobScan.containsMatch(
-                    file, indexFile, MAX_POINTER_BYTES, content -> parseOid(content) != null)) {
+                    file,
+                    indexFile,
+                    LfsOids.MAX_POINTER_BYTES,
+                    content -> LfsOids.parsePointer(content) != null)) {
           return true;
         }
       }
@@ -111,17 +104,12 @@ final class LfsPointers {
   /** Returns null unless the object is a pointer. */
   private static @Nullable ByteString readOid(ObjectId id, ObjectReader reader) throws IOException {
     try {
-      return reader.getObjectSize(id, ObjectReader.OBJ_ANY) >= MAX_POINTER_BYTES
+      return reader.getObjectSize(id, ObjectReader.OBJ_ANY) >= LfsOids.MAX_POINTER_BYTES
           ? null
-          : parseOid(reader.open(id).getCachedBytes());
+          : LfsOids.parsePointer(reader.open(id).getCachedBytes());
     } catch (MissingObjectException e) {
       // The transfer reports it.
       return null;
     }
-  }
-
-  private static @Nullable ByteString parseOid(byte[] content) {
-    Matcher pointer = POINTER.matcher(new String(content, ISO_8859_1));
-    return pointer.lookingAt() ? ByteString.fromHex(pointer.group("oid")) : null;
   }
 }

@@ -1,5 +1,6 @@
 package dev.mover.faults.load;
 
+import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -12,6 +13,8 @@ import dev.mover.cli.lfs.LfsClient;
 import dev.mover.faults.history.Operation;
 import dev.mover.faults.history.Operation.LfsRead;
 import dev.mover.faults.history.Outcome;
+import dev.mover.faults.history.Violation;
+import dev.mover.faults.history.Violation.Promise;
 import dev.mover.git.lfs.LfsOids;
 import dev.mover.git.proto.LfsObject;
 import java.io.IOException;
@@ -31,6 +34,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.eclipse.jgit.internal.storage.file.FileRepository;
 import org.eclipse.jgit.internal.storage.file.Pack;
@@ -39,7 +43,7 @@ import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectLoader;
 
-/** Uploads, looks up and downloads the LFS objects of one repository. Thread-safe. */
+/** Uploads, looks up, downloads and erases the LFS objects of one repository. Thread-safe. */
 final class LfsObjectClient implements ResourceClient {
   /** A call, whose result is its operation with the returned values. */
   private interface Request {
@@ -61,14 +65,21 @@ final class LfsObjectClient implements ResourceClient {
 
   private final ClientContext context;
   private final Resource resource;
+  private final Consumer<Violation> violations;
   private final List<Upload> uploads = new CopyOnWriteArrayList<>();
 
   /** The valid uploads that may still take effect. */
   private final Set<Upload> pendingUploads = ConcurrentHashMap.newKeySet();
 
+  /** The objects of {@link #eraseObject}, which the history and the final content leave out. */
+  private final Set<String> temporaryOids = ConcurrentHashMap.newKeySet();
+
+  private final List<String> erasableOids = new CopyOnWriteArrayList<>();
+  private final Set<String> erasedOids = ConcurrentHashMap.newKeySet();
   private volatile boolean sendsLargeObjects = true;
 
-  LfsObjectClient(ClientContext context, Resource resource) {
+  LfsObjectClient(ClientContext context, Resource resource, Consumer<Violation> violations) {
+    this.violations = violations;
     this.context = context;
     this.resource = resource;
   }
@@ -87,13 +98,27 @@ final class LfsObjectClient implements ResourceClient {
         kind == 0
             ? random.nextInt(1 << 20, 3 << 20)
             : random.nextInt(Long.BYTES, kind < 4 ? 600 << 10 : 8 << 10);
-    long seed = random.nextLong();
-    byte[] content = generateContent(seed, sizeBytes);
-    ByteString oid = ByteString.copyFrom(Hashing.sha256().hashBytes(content).asBytes());
-    Upload upload =
-        new Upload(LfsObject.newBuilder().setOid(oid).setSizeBytes(sizeBytes).build(), seed);
+    Upload upload = createUpload(random.nextLong(), sizeBytes);
     uploads.add(upload);
     sendUpload(upload, /* isValid= */ random.nextInt(20) > 0);
+  }
+
+  /** Uploads an object, and erases an earlier one, which by then may be in a segment. */
+  void eraseObject(ClientContext eraser) throws IOException {
+    Upload upload = createUpload(eraser.random().nextLong(), Long.BYTES);
+    temporaryOids.add(upload.getOid());
+    sendContent(openServer(eraser.selectGateway()), upload, upload.generateContent());
+    erasableOids.add(upload.getOid());
+    if (eraser.random().nextInt(3) > 0) {
+      return;
+    }
+    String oid = erasableOids.remove(eraser.random().nextInt(erasableOids.size()));
+    eraser.postRequest(
+        resource.getHistoryKey(),
+        "/repositories/gc",
+        Map.of("name", resource.name(), "pruneMillis", 0, "eraseLfsOids", List.of(oid)),
+        _ -> new Operation.Repack(0));
+    erasedOids.add(oid);
   }
 
   @Override
@@ -151,7 +176,7 @@ final class LfsObjectClient implements ResourceClient {
   }
 
   /** Joins the blobs that start with the same oid, and keeps the results that match it. */
-  private static String readStoredObjects(Path replicaPath) throws IOException {
+  private String readStoredObjects(Path replicaPath) throws IOException {
     Map<String, SortedMap<Integer, ObjectId>> chunksByOid = new TreeMap<>();
     Set<String> intactOids = new TreeSet<>();
     try (FileRepository replica = new FileRepository(replicaPath.toFile())) {
@@ -179,7 +204,7 @@ final class LfsObjectClient implements ResourceClient {
         }
       }
     }
-    return describeOids(intactOids);
+    return describeOids(Sets.difference(intactOids, temporaryOids));
   }
 
   @Override
@@ -196,16 +221,21 @@ final class LfsObjectClient implements ResourceClient {
     recordCall(
         write,
         server -> {
-          HttpURLConnection connection = server.openUpload(upload.object);
-          connection.setDoOutput(true);
-          connection.setFixedLengthStreamingMode(content.length);
-          try (OutputStream body = connection.getOutputStream()) {
-            body.write(content);
-          }
-          ApiClient.openSuccessfulBody(connection).close();
+          sendContent(server, upload, content);
           return write;
         });
     pendingUploads.remove(upload);
+  }
+
+  private static void sendContent(LfsClient server, Upload upload, byte[] content)
+      throws IOException {
+    HttpURLConnection connection = server.openUpload(upload.object);
+    connection.setDoOutput(true);
+    connection.setFixedLengthStreamingMode(content.length);
+    try (OutputStream body = connection.getOutputStream()) {
+      body.write(content);
+    }
+    ApiClient.openSuccessfulBody(connection).close();
   }
 
   private void downloadObject(Upload upload) throws IOException {
@@ -234,14 +264,26 @@ final class LfsObjectClient implements ResourceClient {
     Operation listing =
         recordCall(
             new LfsRead("", Set.of(), true),
-            server ->
-                new LfsRead(
-                    "",
-                    server.listObjects().stream()
-                        .map(object -> LfsOids.formatOid(object.getOid()))
-                        .collect(Collectors.toSet()),
-                    true));
+            server -> new LfsRead("", listPermanentOids(server), true));
     return ((LfsRead) listing).presentOids();
+  }
+
+  private Set<String> listPermanentOids(LfsClient server) throws IOException {
+    Set<String> expectedAbsent = Set.copyOf(erasedOids);
+    Set<String> oids =
+        server.listObjects().stream()
+            .map(object -> LfsOids.formatOid(object.getOid()))
+            .collect(Collectors.toSet());
+    for (String oid : Sets.intersection(expectedAbsent, oids)) {
+      violations.accept(
+          new Violation(
+              Promise.ERASED_OBJECTS, resource.name() + " lists the erased LFS object " + oid));
+    }
+    return Sets.difference(oids, temporaryOids).immutableCopy();
+  }
+
+  private LfsClient openServer(Gateway gateway) {
+    return new LfsClient(gateway.api(), resource.name(), resource.id());
   }
 
   /** Records {@code failedOperation} if {@code request} throws. */
@@ -251,8 +293,7 @@ final class LfsObjectClient implements ResourceClient {
     long startMicros = context.history().getTimeMicros();
     String key = resource.getHistoryKey();
     try {
-      Operation result =
-          request.sendRequest(new LfsClient(gateway.api(), resource.name(), resource.id()));
+      Operation result = request.sendRequest(openServer(gateway));
       context.history().recordCall(startMicros, key, gateway.id(), result, Outcome.OK, "");
       return result;
     } catch (IOException e) {
@@ -262,6 +303,12 @@ final class LfsObjectClient implements ResourceClient {
           .recordCall(startMicros, key, gateway.id(), failedOperation, outcome, e.toString());
       throw e;
     }
+  }
+
+  private static Upload createUpload(long seed, int sizeBytes) {
+    byte[] content = generateContent(seed, sizeBytes);
+    ByteString oid = ByteString.copyFrom(Hashing.sha256().hashBytes(content).asBytes());
+    return new Upload(LfsObject.newBuilder().setOid(oid).setSizeBytes(sizeBytes).build(), seed);
   }
 
   private static LfsRead createRead(Upload upload, boolean isPresent, boolean isIntact) {

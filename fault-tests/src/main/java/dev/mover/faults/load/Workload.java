@@ -224,15 +224,22 @@ public final class Workload implements Closeable {
     }
   }
 
-  /** Adds repositories that each have two writers of LFS objects, a reader and an operator. */
+  /**
+   * Adds repositories that each have two writers of LFS objects, a reader, an eraser and an
+   * operator.
+   */
   public void startLfsClients(String prefix) throws IOException {
     for (int index = 0; index < LFS_REPOSITORY_COUNT; index++) {
       Resource resource = createResource(Resource.Kind.REPOSITORY, prefix + "/lfs-" + index);
-      LfsObjectClient client = new LfsObjectClient(context.forkContext(), resource);
+      LfsObjectClient client = new LfsObjectClient(context.forkContext(), resource, violations);
       writers.add(client);
       startLoop(LFS_THINK_TIME, client::writeData);
       startLoop(LFS_THINK_TIME, client::writeData);
       startLoop(PROBE_THINK_TIME, client::readData);
+      // Random numbers of its own leave those of the other clients the same.
+      ClientContext eraser =
+          new ClientContext(context.gateways(), context.history(), new Random(seed + index));
+      startLoop(eraser, LFS_THINK_TIME, () -> client.eraseObject(eraser));
       startLoop(OPERATOR_THINK_TIME, createOperator(List.of(resource.name()))::runMove);
     }
   }

@@ -133,7 +133,14 @@ final class DrainClientsAcceptanceTest {
   @Test
   void noOperationFailsOrMissesAnAcknowledgedPush() throws Exception {
     try (Closer closer = Closer.create()) {
-      cluster = TestCluster.start(directory.resolve("cluster"), "--tls", "--namespaces=2", "--gateways=1", "--set=sweep.oldCopyRetention=0s", "--set=sweep.interval=2s");
+      cluster =
+          TestCluster.start(
+              directory.resolve("cluster"),
+              "--tls",
+              "--namespaces=2",
+              "--gateways=1",
+              "--set=sweep.oldCopyRetention=0s",
+              "--set=sweep.interval=2s");
       closer.register(cluster::close);
       List<Project> projects = createProjects(closer);
       try (Closer loops = Closer.create()) {

@@ -1,10 +1,10 @@
 package dev.mover.faults.acceptance;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.MoreFiles;
 import dev.mover.cli.cluster.LocalCluster;
 import dev.mover.cli.cluster.LocalNode;
@@ -166,7 +166,12 @@ final class HostStateAcceptanceTest {
             .toArray(String[]::new));
     cluster.runMover("repo", "gc", NAME, "--prune=0s", "--wait");
     cluster.runMover(
-        "repo", "policy", NAME, "--protect=refs/heads/main", "--hide=refs/pull/*", "--max-blob-size=1KiB");
+        "repo",
+        "policy",
+        NAME,
+        "--protect=refs/heads/main",
+        "--hide=refs/pull/*",
+        "--max-blob-size=1KiB");
 
     expectedPolicy = readPolicy();
     expectedReflog = readReflog(admin);

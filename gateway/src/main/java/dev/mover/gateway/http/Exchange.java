@@ -25,6 +25,7 @@ import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.http.HttpURI;
+import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -102,6 +103,15 @@ public final class Exchange {
     if (check != null) {
       check.checkToken();
     }
+  }
+
+  public Connection getConnection() {
+    return request.getConnectionMetaData().getConnection();
+  }
+
+  public boolean isProxied() {
+    return request.getHeaders().contains(HttpHeader.X_FORWARDED_FOR)
+        || request.getHeaders().contains(HttpHeader.FORWARDED);
   }
 
   public String getMethod() {

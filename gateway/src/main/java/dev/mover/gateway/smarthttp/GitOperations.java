@@ -99,6 +99,11 @@ public final class GitOperations {
     }
   }
 
+  /** Until the result is closed, a prune keeps the objects that are advertised after this call. */
+  public Closeable beginPush(ResourceRoute repository) {
+    return pushes.getAnnouncer().registerSession(repository);
+  }
+
   public void advertiseReceivePack(Caller caller, ResourceRoute repository, OutputStream response)
       throws IOException {
     RequestBody request = GitRequests.encodeReceivePackAdvertisement(caller.getClaims().isAdmin());

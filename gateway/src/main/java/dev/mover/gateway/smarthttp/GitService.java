@@ -183,6 +183,9 @@ public final class GitService implements HttpService {
       checkContentType(exchange, request.service());
     }
     limiter.acquirePermit(repository, request.claims().tokenId(), request.getPriority());
+    if (request.getPriority() == RequestLimiter.Priority.NEW_PUSH) {
+      pushes.getAnnouncer().registerAdvertisement(exchange, repository);
+    }
   }
 
   private void serveEndpoint(Exchange exchange, GitRequest request, ResourceRoute repository)

@@ -12,6 +12,7 @@ import dev.mover.git.wire.GitRequests;
 import dev.mover.protocol.ResourceRoute;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.runtime.memory.MemoryReservation;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -63,10 +64,15 @@ public final class PushHandler {
     return writer.getAdmission();
   }
 
+  PushAnnouncer getAnnouncer() {
+    return writer.getAnnouncer();
+  }
+
   void servePush(Exchange exchange, ResourceRoute repository, Claims claims) throws IOException {
     exchange.setContentType(RESULT_TYPE);
     ReportStream report = new ReportStream(exchange);
-    try (Spool spool = spools.createSpool(repository, claims)) {
+    try (Closeable _ = getAnnouncer().registerUpload(exchange, repository);
+        Spool spool = spools.createSpool(repository, claims)) {
       Optional<HttpError> refusal = receiveBody(exchange, spool);
       if (refusal.isPresent()) {
         RepositoryWriter.reportRefusal(spool, refusal.get(), report);
@@ -121,8 +127,11 @@ public final class PushHandler {
       return HttpService.declineAsync();
     }
     exchange.setContentType(RESULT_TYPE);
+    // It ends with the body, so that queues of small pushes cause no further requests.
+    PushAnnouncer.Registration upload = getAnnouncer().registerUpload(exchange, repository);
     return exchange
         .bufferRequestBody()
+        .whenComplete((_, _) -> upload.close())
         .thenCompose(
             body ->
                 writer.forwardBufferedPush(new HttpPushClient(exchange), repository, claims, body))

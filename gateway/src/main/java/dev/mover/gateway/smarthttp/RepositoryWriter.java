@@ -55,20 +55,27 @@ public final class RepositoryWriter implements Closeable {
   private final Router router;
   private final Authorizer authorizer;
   private final PushAdmission admission;
+  private final PushAnnouncer announcer;
   private final PushKeepalives keepalives = new PushKeepalives(KEEPALIVE_INTERVAL);
 
   public RepositoryWriter(Router router, Authorizer authorizer, PushAdmission admission) {
     this.router = router;
     this.authorizer = authorizer;
     this.admission = admission;
+    this.announcer = new PushAnnouncer(router);
   }
 
   PushAdmission getAdmission() {
     return admission;
   }
 
+  PushAnnouncer getAnnouncer() {
+    return announcer;
+  }
+
   @Override
   public void close() {
+    announcer.close();
     keepalives.close();
   }
 

@@ -1,8 +1,5 @@
 package dev.mover.gateway.ssh;
 
-import org.apache.sshd.common.util.buffer.Buffer;
-import org.apache.sshd.common.io.IoWriteFuture;
-import org.apache.sshd.common.SshException;
 import dev.mover.gateway.auth.Claims;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.runtime.memory.MemoryAccount;
@@ -16,10 +13,13 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.sshd.common.SshConstants;
+import org.apache.sshd.common.SshException;
 import org.apache.sshd.common.config.keys.KeyUtils;
 import org.apache.sshd.common.config.keys.OpenSshCertificate;
 import org.apache.sshd.common.io.IoSession;
+import org.apache.sshd.common.io.IoWriteFuture;
 import org.apache.sshd.common.util.Readable;
+import org.apache.sshd.common.util.buffer.Buffer;
 import org.apache.sshd.server.ServerFactoryManager;
 import org.apache.sshd.server.auth.pubkey.UserAuthPublicKey;
 import org.apache.sshd.server.session.ServerSessionImpl;
@@ -68,7 +68,8 @@ final class ClientConnection extends ServerSessionImpl {
     try {
       return !(key instanceof OpenSshCertificate) && keys.acceptsKey(KeyUtils.getFingerPrint(key));
     } catch (HttpError e) {
-      disconnectWithReason(SshConstants.SSH2_DISCONNECT_SERVICE_NOT_AVAILABLE, String.valueOf(e.getMessage()));
+      disconnectWithReason(
+          SshConstants.SSH2_DISCONNECT_SERVICE_NOT_AVAILABLE, String.valueOf(e.getMessage()));
       return false;
     }
   }

@@ -1,5 +1,6 @@
 package dev.mover.gateway.ssh;
 
+import com.google.common.io.Closer;
 import dev.mover.gateway.auth.Authorizer;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.gateway.smarthttp.GitOperations;
@@ -44,16 +45,19 @@ final class GitSession {
   }
 
   void serveReceivePack(String name) throws IOException {
-    ResourceRoute repository =
-        advertise(
-            name,
-            route -> {
-              operations.advertiseReceivePack(caller, route, createAdvertisementFilter());
-              return route;
-            });
-    if (input.awaitRequest()) {
-      operations.servePush(caller, repository, new PushStream(input), lines);
-      lines.flush();
+    try (Closer pushes = Closer.create()) {
+      ResourceRoute repository =
+          advertise(
+              name,
+              route -> {
+                pushes.register(operations.beginPush(route));
+                operations.advertiseReceivePack(caller, route, createAdvertisementFilter());
+                return route;
+              });
+      if (input.awaitRequest()) {
+        operations.servePush(caller, repository, new PushStream(input), lines);
+        lines.flush();
+      }
     }
   }
 

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import org.eclipse.jgit.errors.CorruptObjectException;
 
 /** Serves one read, as stateless smart HTTP defines it, from one state of a repository. */
@@ -39,6 +40,7 @@ public final class UploadPackService {
   private final ObjectReader reader;
   private final ReachabilitySource reachability;
   private final LfsCatalog lfsCatalog;
+  private final LongConsumer pushAgeListener;
   private final ReadFallback fallback;
   private final PeerContinuation peers;
 
@@ -50,8 +52,10 @@ public final class UploadPackService {
       ObjectReader reader,
       ReachabilitySource reachability,
       LfsCatalog lfsCatalog,
+      LongConsumer pushAgeListener,
       ReadFallback fallback) {
     this.lfsCatalog = lfsCatalog;
+    this.pushAgeListener = pushAgeListener;
     this.reachability = reachability;
     this.state = state;
     this.reader = reader;
@@ -93,6 +97,7 @@ public final class UploadPackService {
           new LfsResponder(
                   lfsCatalog, state.lfsIndex().parseHead(), state.policy().isReadOnly(), reader)
               .sendResponse(LfsQuery.parseFrom(input), response, fallback);
+      case ANNOUNCE_PUSH -> pushAgeListener.accept(header.getPushAgeMillis());
       case OPERATION_UNSPECIFIED, UNRECOGNIZED ->
           throw new InvalidRequestException("unknown read operation " + header.getOperationValue());
     }

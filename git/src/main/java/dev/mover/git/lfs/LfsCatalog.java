@@ -16,14 +16,14 @@ import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectIdOwnerMap;
 
 /**
- * Finds LFS objects in the segments of one open replica, whose index only grows. The first lookup
- * reads all segments, and a later one only those that are new. Thread-safe.
+ * Finds LFS objects in the segments of one open replica. The first lookup, and the first after a
+ * removal, reads all segments, and a later one only those that are new. Thread-safe.
  */
 public final class LfsCatalog {
   /** The catalog takes 48 MB at this limit. */
   public static final int MAX_OBJECT_COUNT = 1_000_000;
 
-  private static final int HEAP_BYTES_PER_OBJECT = 48;
+  static final int HEAP_BYTES_PER_OBJECT = 48;
 
   /** The first 160 bits of an oid, and the first segment that has it. */
   @SuppressWarnings("serial")
@@ -36,8 +36,9 @@ public final class LfsCatalog {
     }
   }
 
-  private final ObjectIdTable<Entry> entries = new ObjectIdTable<>();
+  private ObjectIdTable<Entry> entries = new ObjectIdTable<>();
   private final List<ObjectId> treeIds = new ArrayList<>(0);
+  private long removalCount;
   private volatile long heapBytes;
 
   /** Does not block. */
@@ -71,7 +72,7 @@ public final class LfsCatalog {
       loadSegments(index, reader);
       treeId = treeIds.get(segmentIndex);
     }
-    return LfsSegments.decodeTree(readVerifiedObject(treeId, reader));
+    return readTree(treeId, reader);
   }
 
   /** A damaged pack index could otherwise yield another object, and an LFS object seem absent. */
@@ -83,20 +84,35 @@ public final class LfsCatalog {
     return object.content();
   }
 
+  /** Returns the trees of the segments from {@code firstSegment} on. */
+  static List<ObjectId> listTreeIds(LfsIndexHead index, int firstSegment, ObjectReader reader)
+      throws IOException {
+    List<ObjectId> treeIds = new ArrayList<>();
+    ObjectParser.Commit commit = null;
+    while (firstSegment + treeIds.size() < index.getSegmentCount()) {
+      ObjectId commitId =
+          commit == null
+              ? LfsSegments.decodeId(index.getLastCommitId())
+              : commit.parents().getFirst();
+      commit = ObjectParser.parseCommit(readVerifiedObject(commitId, reader));
+      treeIds.add(commit.tree());
+    }
+    return treeIds.reversed();
+  }
+
+  /** Returns the objects of a segment's tree. */
+  static List<LfsObject> readTree(ObjectId treeId, ObjectReader reader) throws IOException {
+    return LfsSegments.decodeTree(readVerifiedObject(treeId, reader));
+  }
+
   private void loadSegments(LfsIndexHead index, ObjectReader reader) throws IOException {
-    if (treeIds.size() >= index.getSegmentCount()) {
-      return;
+    if (removalCount != index.getRemovalCount()) {
+      removalCount = index.getRemovalCount();
+      entries = new ObjectIdTable<>();
+      treeIds.clear();
     }
-    List<ObjectId> newTreeIds = new ArrayList<>();
-    List<ObjectId> parents = List.of(LfsSegments.decodeId(index.getLastCommitId()));
-    while (treeIds.size() + newTreeIds.size() < index.getSegmentCount()) {
-      ObjectParser.Commit commit =
-          ObjectParser.parseCommit(readVerifiedObject(parents.getFirst(), reader));
-      newTreeIds.add(commit.tree());
-      parents = commit.parents();
-    }
-    for (ObjectId treeId : newTreeIds.reversed()) {
-      for (LfsObject object : LfsSegments.decodeTree(readVerifiedObject(treeId, reader))) {
+    for (ObjectId treeId : listTreeIds(index, treeIds.size(), reader)) {
+      for (LfsObject object : readTree(treeId, reader)) {
         ObjectId oidPrefix = LfsSegments.decodeId(object.getOid());
         if (!entries.contains(oidPrefix)) {
           entries.add(new Entry(oidPrefix, treeIds.size()));

@@ -21,6 +21,7 @@ final class DecisionBatch {
 
   private RefState refState;
   private boolean extendsReflog;
+  private boolean changesLfsIndex;
 
   /** No change may be applied to {@code applied} while the batch is in use. */
   DecisionBatch(AppliedState applied, long timeMillis) {
@@ -45,9 +46,14 @@ final class DecisionBatch {
     return extendsReflog;
   }
 
+  boolean changesLfsIndex() {
+    return changesLfsIndex;
+  }
+
   void addWrite(RepositoryChangeOrBuilder change, RepositoryOperation.Result result) {
     refState = result.refState();
     extendsReflog |= change.hasReflogRecord() || change.getRestoredRecordsCount() > 0;
+    changesLfsIndex |= change.hasLfsObject() || !change.getLfsIndex().isEmpty();
     ReflogRecord record = change.getReflogRecord();
     if (change.hasReflogRecord() && record.getOrigin() == ReflogRecord.Origin.CLIENT) {
       clientWrites.add(new ClientWrite(result.updates(), record.getChangesHead()));

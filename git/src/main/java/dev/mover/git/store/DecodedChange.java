@@ -5,6 +5,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import dev.mover.git.pack.Pack;
 import dev.mover.git.pack.PackData;
@@ -14,6 +15,7 @@ import dev.mover.git.proto.Head;
 import dev.mover.git.proto.ReflogRecord;
 import dev.mover.git.proto.Repack;
 import dev.mover.git.proto.RepositoryChange;
+import dev.mover.git.refs.LfsIndex;
 import dev.mover.git.refs.RefState;
 import dev.mover.git.refs.RefUpdate;
 import dev.mover.git.refs.Reflog;
@@ -126,6 +128,12 @@ final class DecodedChange {
                   .lfsIndex()
                   .withObject(
                       body.getLfsObject(), (id, object) -> packs.add(createPack(id, object))));
+    }
+    if (!body.getLfsIndex().isEmpty()) {
+      // The state outlives the body, whose memory it must not share.
+      next =
+          next.withLfsIndex(
+              LfsIndex.fromBytes(ByteString.copyFrom(body.getLfsIndex().asReadOnlyByteBuffer())));
     }
     return body.hasPolicy() ? next.withPolicy(RepositoryPolicy.fromBytes(body.getPolicy())) : next;
   }

@@ -59,6 +59,7 @@ final class GitCopyStore implements CopyStore {
   private final Flusher flusher;
   private final ReachabilityStore reachability;
   private final RepackGate repackGate = new RepackGate();
+  private final AnnouncedPushes announcedPushes = new AnnouncedPushes();
   private final LfsCatalog lfsCatalog = new LfsCatalog();
 
   /**
@@ -150,7 +151,7 @@ final class GitCopyStore implements CopyStore {
       if (header.hasRepack()) {
         ByteStreams.exhaust(input);
         return PreparedRepack.prepare(
-            header.getRepack(), applied, repackGate, account, payloads, listener);
+            header.getRepack(), applied, repackGate, announcedPushes, account, payloads, listener);
       }
       return receiveWrite(header, input, payloads, listener);
     } catch (UncheckedIOException e) {
@@ -200,7 +201,12 @@ final class GitCopyStore implements CopyStore {
       throws IOException {
     try (AppliedState.View view = openView()) {
       new UploadPackService(
-              view.state().refState(), view.reader(), reachability, lfsCatalog, fallback)
+              view.state().refState(),
+              view.reader(),
+              reachability,
+              lfsCatalog,
+              announcedPushes::recordPush,
+              fallback)
           .serveRead(request, response);
     } catch (UncheckedIOException e) {
       throw e.getCause();

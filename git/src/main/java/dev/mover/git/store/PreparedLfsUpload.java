@@ -17,8 +17,8 @@ import java.io.InputStream;
 import java.util.List;
 
 /**
- * An LFS object that matches its oid. Its pack links to no stored object, and the index never loses
- * an entry, so no later change invalidates it.
+ * An LFS object that matches its oid. Its pack links to no stored object, so no later change
+ * invalidates it. If the object exists, the upload precedes any concurrent removal.
  *
  * @param change has no field if the repository already has the object
  */

@@ -4,12 +4,15 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import dev.mover.git.lfs.UnreferencedLfsObjects;
+import dev.mover.git.pack.ObjectReader;
 import dev.mover.git.pack.Pack;
 import dev.mover.git.proto.PackRecord;
 import dev.mover.git.proto.Repack;
 import dev.mover.git.proto.RepackOutcome;
 import dev.mover.git.proto.RepackRequest;
 import dev.mover.git.proto.RepositoryChange;
+import dev.mover.git.refs.LfsIndex;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.ImportCondition;
 import dev.mover.protocol.Payload;
@@ -17,6 +20,7 @@ import dev.mover.protocol.namespace.PruneRules;
 import dev.mover.runtime.RandomIds;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryUnavailableException;
+import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.PayloadFiles;
 import dev.mover.storage.spi.PreparedWrite;
@@ -45,6 +49,9 @@ final class PreparedRepack implements PreparedWrite {
   /** A search takes up to half of the working memory. */
   private static final Semaphore SEARCH_PERMITS = new Semaphore(1, /* fair= */ true);
 
+  /** After this time, a prune keeps what a push in flight may need. */
+  private static final Duration PUSH_TIMEOUT = Duration.ofSeconds(10);
+
   private static final int MAX_OPEN_ROUND_COUNT = 12;
   private static final Duration SHORT_ROUND_DURATION = Duration.ofMillis(200);
   private static final int MAX_OVERHEAD_BYTES = 64;
@@ -53,9 +60,11 @@ final class PreparedRepack implements PreparedWrite {
   private final RepackGate gate;
   private final PayloadFiles files;
   private final Repack.Builder repack = Repack.newBuilder();
+  private final RepackOutcome.Builder findings = RepackOutcome.newBuilder();
   private final List<Payload> payloads = new ArrayList<>();
   private final List<Pack> packs = new ArrayList<>();
   private long examinedVersion = -1;
+  private LfsIndex examinedLfsIndex = LfsIndex.EMPTY;
   private int featureLevel = FeatureLevel.MINIMUM;
 
   /** False if the new pack would drop nothing and be no smaller. */
@@ -71,6 +80,7 @@ final class PreparedRepack implements PreparedWrite {
       RepackRequest request,
       AppliedState applied,
       RepackGate gate,
+      AnnouncedPushes pushes,
       MemoryAccount account,
       PayloadFiles files,
       ProgressListener listener)
@@ -79,7 +89,9 @@ final class PreparedRepack implements PreparedWrite {
     gate.beginRepack(listener);
     try (ProgressTicker ticker = new ProgressTicker(listener)) {
       prepared.writePacks(
-          new RepackBuilder(prepared.selectKeptEntries(request), account, ticker), ticker);
+          new RepackBuilder(prepared.selectKeptEntries(request, pushes, ticker), account, ticker),
+          account,
+          ticker);
       return prepared;
     } catch (IOException | RuntimeException e) {
       prepared.close();
@@ -130,9 +142,7 @@ final class PreparedRepack implements PreparedWrite {
       outcome.setRejection(RepositoryWrite.UPGRADE_REASON);
       return new WriteDecision(ByteString.EMPTY, outcome.build().toByteString());
     }
-    outcome
-        .setOldSizeBytes(state.getPackBytes())
-        .setHasLfsObjects(!state.refState().lfsIndex().toBytes().isEmpty());
+    outcome.mergeFrom(findings.build()).setOldSizeBytes(state.getPackBytes());
     if (!replacesPacks) {
       outcome
           .setNewSizeBytes(state.getPackBytes())
@@ -150,19 +160,41 @@ final class PreparedRepack implements PreparedWrite {
         outcome.build().toByteString());
   }
 
-  private OptionalLong selectKeptEntries(RepackRequest request) throws IOException {
+  private OptionalLong selectKeptEntries(
+      RepackRequest request, AnnouncedPushes pushes, ProgressListener listener) throws IOException {
     if (!request.hasPrune()) {
       return OptionalLong.empty();
     }
+    long requestedPosition;
     try (AppliedState.View view = applied.openView()) {
-      repack.setKeptReflogPosition(
+      requestedPosition =
           ReflogRoots.findKeptPosition(
-              view.openReflog(), request.getPrune(), System.currentTimeMillis()));
-      return OptionalLong.of(repack.getKeptReflogPosition());
+              view.openReflog(), request.getPrune(), System.currentTimeMillis());
+    }
+    Deadline deadline = Deadline.after(PUSH_TIMEOUT);
+    long position;
+    do {
+      listener.reportProgress();
+      position = Math.min(requestedPosition, findPositionOfPushes(pushes));
+    } while (position < requestedPosition && !deadline.isExpired());
+    findings.setKeptObjectsForPush(position < requestedPosition);
+    repack.setKeptReflogPosition(position);
+    return OptionalLong.of(position);
+  }
+
+  /** A push can build on whatever a ref reached when it began, or later. */
+  private long findPositionOfPushes(AnnouncedPushes pushes) throws IOException {
+    OptionalLong startMillis = pushes.awaitOldestStartMillis();
+    if (startMillis.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    try (AppliedState.View view = applied.openView()) {
+      return ReflogRoots.findFirstPosition(view.openReflog(), startMillis.getAsLong());
     }
   }
 
-  private void writePacks(RepackBuilder builder, ProgressListener listener) throws IOException {
+  private void writePacks(RepackBuilder builder, MemoryAccount account, ProgressListener listener)
+      throws IOException {
     while (!Uninterruptibles.tryAcquireUninterruptibly(SEARCH_PERMITS, SHORT_ROUND_DURATION)) {
       listener.reportProgress();
     }
@@ -175,6 +207,7 @@ final class PreparedRepack implements PreparedWrite {
       return;
     }
     if (erasesData()) {
+      findUnreferencedLfsObjects(account, listener);
       gate.awaitEarlierWrites(listener);
     }
     catchUpWithWrites(builder);
@@ -186,6 +219,16 @@ final class PreparedRepack implements PreparedWrite {
         packs.size(),
         Lists.transform(packs, Pack::getObjectCount),
         sinceClosing);
+  }
+
+  private void findUnreferencedLfsObjects(MemoryAccount account, ProgressListener listener)
+      throws IOException {
+    try (ObjectReader reader = new ObjectReader(packs, List.of(), account)) {
+      reader.setProgressListener(listener);
+      findings.mergeFrom(
+          reader.runRestartable(
+              () -> UnreferencedLfsObjects.findObjects(examinedLfsIndex.parseHead(), reader)));
+    }
   }
 
   /** Returns once a remainder is short, or has stopped shrinking at a size that the gate allows. */
@@ -229,6 +272,7 @@ final class PreparedRepack implements PreparedWrite {
         addPack(record, paths);
       }
       examinedVersion = state.versionedDigest().version();
+      examinedLfsIndex = state.refState().lfsIndex();
     } finally {
       paths.deleteFiles();
     }

@@ -22,16 +22,22 @@ final class ReflogRoots {
 
   private ReflogRoots() {}
 
-  /**
-   * Returns the position of the first entry that {@code prune} keeps. Every entry after a young one
-   * counts as young, because a leader's clock may have been behind.
-   */
+  /** Returns the position of the first entry that {@code prune} keeps. */
   static long findKeptPosition(ReflogReader reflog, RepackRequest.Prune prune, long nowMillis)
       throws IOException {
+    return prune.getMinAgeMillis() == 0
+        ? reflog.getPosition()
+        : findFirstPosition(
+            reflog, Math.min(nowMillis, prune.getTimeMillis()) - prune.getMinAgeMillis());
+  }
+
+  /**
+   * Returns the position of the first entry from {@code cutoffMillis} on. Every entry after a young
+   * one counts as young, because a leader's clock may have been behind.
+   */
+  static long findFirstPosition(ReflogReader reflog, long cutoffMillis) throws IOException {
     long position = reflog.getPosition();
-    long cutoffMillis = Math.min(nowMillis, prune.getTimeMillis()) - prune.getMinAgeMillis();
-    for (ReflogRecord record;
-        prune.getMinAgeMillis() > 0 && (record = reflog.readRecord()) != null; ) {
+    for (ReflogRecord record; (record = reflog.readRecord()) != null; ) {
       if (record.getTimeMillis() >= cutoffMillis) {
         position = reflog.getPosition();
       }

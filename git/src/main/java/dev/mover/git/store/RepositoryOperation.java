@@ -14,6 +14,7 @@ sealed interface RepositoryOperation
     permits PreparedPush,
         PreparedImport,
         PreparedHeadUpdate,
+        PreparedLfsRemoval,
         PreparedLfsUpload,
         PreparedPolicyUpdate,
         PreparedReflogRestore {

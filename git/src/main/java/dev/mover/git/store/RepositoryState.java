@@ -99,6 +99,7 @@ record RepositoryState(
         || change.hasPolicy()
         || change.hasRepack()
         || change.hasLfsObject()
+        || !change.getLfsIndex().isEmpty()
         || change.getRestoredRecordsCount() > 0;
   }
 

@@ -82,6 +82,7 @@ final class RepositoryWrite implements PreparedWrite {
           case REFLOG_RESTORE -> PreparedReflogRestore.parse(header.getReflogRestore());
           case LFS_UPLOAD ->
               PreparedLfsUpload.receive(header.getLfsUpload(), input, view, lfsCatalog, payloads);
+          case LFS_REMOVAL -> PreparedLfsRemoval.prepare(header.getLfsRemoval(), view, payloads);
           case REPACK, OPERATION_NOT_SET ->
               throw new InvalidRequestException("unknown write operation");
         };
@@ -141,6 +142,9 @@ final class RepositoryWrite implements PreparedWrite {
     if (operation.usesStoredObjects()
         && !PruneRules.mayCommitPush(validatedVersion, batch.getPruneVersion())) {
       throw new RetryableException("the repository was pruned during the push");
+    }
+    if (operation instanceof PreparedLfsRemoval && batch.changesLfsIndex()) {
+      throw new RetryableException("another write is changing the LFS index");
     }
     RefState current = batch.getRefState();
     RepositoryOperation.Result result = operation.decide(current);

@@ -12,6 +12,7 @@ import dev.mover.git.proto.Author;
 import dev.mover.git.proto.ImportHeader;
 import dev.mover.git.proto.LfsObject;
 import dev.mover.git.proto.LfsQuery;
+import dev.mover.git.proto.LfsRemoval;
 import dev.mover.git.proto.LfsResponse;
 import dev.mover.git.proto.MetadataQuery;
 import dev.mover.git.proto.PolicyUpdate;
@@ -23,6 +24,8 @@ import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.ResourceAccess.RequestBody;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +40,9 @@ public final class GitRequests {
    * the LFS index as the value. Git never sends it, because no ref name has a colon.
    */
   public static final String METADATA_PSEUDO_REF = "mover:metadata";
+
+  /** A gateway repeats {@link #encodePushAnnouncement} at this interval. */
+  public static final Duration PUSH_ANNOUNCEMENT_INTERVAL = Duration.ofMillis(500);
 
   private GitRequests() {}
 
@@ -78,6 +84,15 @@ public final class GitRequests {
     };
   }
 
+  /** Returns a read that tells the leader of a push in flight, which began {@code age} ago. */
+  public static ByteString encodePushAnnouncement(Duration age) {
+    return encodeDelimited(
+        ReadHeader.newBuilder()
+            .setOperation(ReadHeader.Operation.ANNOUNCE_PUSH)
+            .setPushAgeMillis(age.toMillis())
+            .build());
+  }
+
   /** Returns a read whose response is HEAD's target, such as "refs/heads/main". */
   public static RequestBody encodeGetHead() {
     return createHeader(ReadHeader.Operation.GET_HEAD, 0, /* showsHiddenRefs= */ false)::writeTo;
@@ -103,6 +118,15 @@ public final class GitRequests {
           .writeTo(output);
       content.writeTo(output);
     };
+  }
+
+  /** Returns a write whose outcome is empty, or a {@link PushOutcome} with the reason. */
+  public static RequestBody encodeLfsRemoval(List<ByteString> oids) {
+    return encodeDelimited(
+            WriteHeader.newBuilder()
+                .setLfsRemoval(LfsRemoval.newBuilder().addAllOids(oids))
+                .build())
+        ::writeTo;
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.mover.gateway.api.resource;
 
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import dev.mover.directory.DirectoryClient;
 import dev.mover.directory.Topology;
 import dev.mover.gateway.api.client.AuditRecorder;
@@ -9,6 +11,8 @@ import dev.mover.gateway.api.request.ApiRoute;
 import dev.mover.gateway.auth.Authorizer;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.gateway.routing.Router;
+import dev.mover.git.lfs.LfsOids;
+import dev.mover.git.proto.PushOutcome;
 import dev.mover.git.proto.RepackOutcome;
 import dev.mover.git.proto.RepackRequest;
 import dev.mover.git.wire.GitRequests;
@@ -42,6 +46,7 @@ public record RepackRoutes(
     Authorizer authorizer,
     Router router) {
   private static final Duration INSPECTION_TIMEOUT = Duration.ofSeconds(60);
+  private static final int MAX_ERASED_OID_COUNT = 100;
   private static final Duration MAX_AGE = Duration.ofDays(365_000);
 
   /** {@code version} is what {@link #getStatus} takes. */
@@ -51,7 +56,11 @@ public record RepackRoutes(
       long version,
       long oldSizeBytes,
       long newSizeBytes,
-      boolean keptLfsObjects) {}
+      boolean keptObjectsForPush,
+      long unreferencedLfsObjectCount,
+      List<LfsObjectView> unreferencedLfsObjects) {}
+
+  record LfsObjectView(String oid, long sizeBytes) {}
 
   /**
    * {@code pendingReplicas} are those of the current copy, and {@code remainingCopies} all else.
@@ -61,7 +70,8 @@ public record RepackRoutes(
 
   public List<ApiRoute> getRoutes() {
     return List.of(
-        ApiRoute.forPost("/repositories/gc", this::repackRepository, "name", "pruneMillis"),
+        ApiRoute.forPost(
+            "/repositories/gc", this::repackRepository, "name", "pruneMillis", "eraseLfsOids"),
         ApiRoute.forGet("/repositories/gc", this::getStatus, "id", "version", "remainingCopies"));
   }
 
@@ -73,6 +83,7 @@ public record RepackRoutes(
           .setMinAgeMillis(request.parameters().getLong("pruneMillis", 0, MAX_AGE.toMillis()))
           .setTimeMillis(System.currentTimeMillis());
     }
+    List<ByteString> erasedOids = parseErasedOids(request, repack.hasPrune());
     UpgradeCheck.checkAllNodesUpgraded(topology, "a repack");
     return authorizer.callByName(
         request.claims(),
@@ -85,15 +96,52 @@ public record RepackRoutes(
                     ? AuditRecorder.createEvent(
                         "repository.prune",
                         repository.getName(),
-                        Durations.format(Duration.ofMillis(repack.getPrune().getMinAgeMillis())))
+                        describePrune(repack.getPrune(), erasedOids))
                     : AuditRecorder.createEvent("repository.gc", repository.getName(), ""),
                 repository.getRoute().getNamespace(),
                 AuditRecorder.Durability.REQUIRED,
-                () -> commitRepack(repository, repack.build())));
+                () -> commitRepack(repository, repack.build(), erasedOids)));
   }
 
-  private RepackView commitRepack(ResourceRoute repository, RepackRequest repack)
+  private static List<ByteString> parseErasedOids(ApiRequest request, boolean prunes)
+      throws HttpError {
+    List<ByteString> oids = new ArrayList<>();
+    for (String text : request.parameters().getStrings("eraseLfsOids", MAX_ERASED_OID_COUNT)) {
+      oids.add(
+          LfsOids.parseOid(text)
+              .orElseThrow(
+                  () ->
+                      HttpError.invalidArgument(
+                          "an LFS oid has 64 lowercase hexadecimal digits, but got '%s'; 'git lfs ls-files --all --long' lists them"
+                              .formatted(text))));
+    }
+    if (!oids.isEmpty() && !prunes) {
+      throw HttpError.invalidArgument(
+          "eraseLfsOids (--erase-lfs) needs pruneMillis (--prune), which drops their content");
+    }
+    return oids;
+  }
+
+  private static String describePrune(RepackRequest.Prune prune, List<ByteString> erasedOids) {
+    String age = Durations.format(Duration.ofMillis(prune.getMinAgeMillis()));
+    return erasedOids.isEmpty()
+        ? age
+        : "%s, erasing %d LFS objects: %s"
+            .formatted(age, erasedOids.size(), Lists.transform(erasedOids, LfsOids::formatOid));
+  }
+
+  private RepackView commitRepack(
+      ResourceRoute repository, RepackRequest repack, List<ByteString> erasedOids)
       throws IOException {
+    if (!erasedOids.isEmpty()) {
+      PushOutcome removal =
+          PushOutcome.parseFrom(
+              router.writeWithAllowance(
+                  repository, GitRequests.encodeLfsRemoval(erasedOids), Duration.ZERO));
+      if (removal.getRejectionsCount() > 0) {
+        throw HttpError.refused(removal.getRejections(0).getReason());
+      }
+    }
     RepackOutcome outcome =
         RepackOutcome.parseFrom(
             router.writeWithAllowance(repository, GitRequests.encodeRepack(repack), Duration.ZERO));
@@ -106,7 +154,13 @@ public record RepackRoutes(
         outcome.getRequiredVersion(),
         outcome.getOldSizeBytes(),
         outcome.getNewSizeBytes(),
-        outcome.getHasLfsObjects());
+        outcome.getKeptObjectsForPush(),
+        outcome.getUnreferencedLfsObjectCount(),
+        outcome.getUnreferencedLfsObjectsList().stream()
+            .map(
+                object ->
+                    new LfsObjectView(LfsOids.formatOid(object.getOid()), object.getSizeBytes()))
+            .toList());
   }
 
   private StatusView getStatus(ApiRequest request) throws IOException {

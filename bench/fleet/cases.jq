@@ -40,6 +40,9 @@ def add_full_count($destination_count):
   | .repositories |= [$full.repositories[0], ($full.repositories[1] | .count = $destination_count * 200)] + map(select(.placement == "SOURCE"))
   | .volumes += [$full.volumes[0]];
 
+def divide_source_counts($divisor):
+  (.repositories, .volumes) |= map(if .placement == "SOURCE" then .count = (.count / $divisor | ceil) else . end);
+
 def use_only($repositories; $volumes):
   .repositories = $repositories + [create_repositories("minimal"; 32; create_fixed_size("1KiB"))] | .volumes = $volumes;
 
@@ -60,6 +63,7 @@ def list_cases($destination_count):
   | {
     "full-size": ($full + {options: "--empty-repositories 34800", otherRate: (3600 / $destination_count), needsRepositories: true,
       traffic: {warmupSeconds: 90}, workload: ($large | add_full_count($destination_count))}),
+    "quarter-size": ($full + {workload: ($large | add_full_count($destination_count) | divide_source_counts(4))}),
     "uncapped": $full,
     "uncapped-short": $short,
     "slow-links": ($full + {options: "--link-rate 1gbit", busyFactor: 0.2}),

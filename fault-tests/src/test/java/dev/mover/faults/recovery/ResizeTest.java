@@ -8,8 +8,11 @@ import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
 import dev.mover.volume.nbd.NbdClient;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -108,6 +111,47 @@ final class ResizeTest extends ForkTestBase {
     assertThat(getListedBytes()).isEqualTo(NEW_BYTES);
   }
 
+  /** A replica's files grow before its version does, so one version can have two sizes. */
+  @Test
+  void memberThatCopiedTheForkPointWithAnotherSizeCopiesItAgain() throws IOException {
+    volume.writeData(2 * MEBIBYTE);
+    awaitCompleteReplicas(volume, source);
+    String name = createName();
+    String jobPath = startBlockedCopy(volume, name);
+    String earlyId = destination.awaitFollower();
+    cluster.getFailpoints(earlyId).resetReached("storage.afterRestore");
+    cluster.getFailpoints(earlyId).setAction("storage.afterRestore", Action.BLOCK);
+    cluster.getFailpoints(earlyId).setAction("storage.beforeRestore", Action.PASS);
+    awaitFailpoint(earlyId, "storage.afterRestore");
+
+    String failpoint = "volume.resize.filesGrown";
+    source.forEachMember(id -> cluster.getFailpoints(id).resetReached(failpoint));
+    source.setFailpoint(failpoint, Action.BLOCK);
+    CompletableFuture<JsonNode> resize =
+        CompletableFuture.supplyAsync(() -> resizeVolume(NEW_BYTES));
+    source.forEachMember(id -> awaitFailpoint(id, failpoint));
+    for (String nodeId : destination.getPeerIds(earlyId)) {
+      cluster.getFailpoints(nodeId).setAction("storage.afterRestore", Action.PASS);
+      cluster.getFailpoints(nodeId).clearAction("storage.beforeRestore");
+      awaitFailpoint(nodeId, "storage.afterRestore");
+    }
+    source.clearFailpoint(failpoint);
+    var _ = resize.join();
+    awaitCopy(jobPath, "COMPLETED");
+    destination.clearFailpoint("storage.afterRestore");
+
+    // An attachment would grow the replica, but a snapshot never has one.
+    Path earlyData = locateDataFile(name, earlyId);
+    long expectedBytes = Files.size(locateDataFile(name, destination.awaitLeader()));
+    assertThat(expectedBytes).isGreaterThanOrEqualTo(NEW_BYTES);
+    waitUntil(
+        earlyData + " has " + expectedBytes + " bytes",
+        () -> {
+          gateway.getJson("/volumes/show?name=" + name);
+          return earlyData.toFile().length() == expectedBytes;
+        });
+  }
+
   @Test
   void membersThatCrashInAResizeOrMissItCatchUp() throws IOException {
     List<String> followerIds = source.getPeerIds(source.awaitLeader());
@@ -146,6 +190,14 @@ final class ResizeTest extends ForkTestBase {
 
   private JsonNode resizeVolume(long sizeBytes) {
     return runMover("volume resize " + volume.getName() + " --size " + sizeBytes);
+  }
+
+  private Path locateDataFile(String name, String nodeId) throws IOException {
+    JsonNode resource = gateway.getJson("/volumes/show?replicas=false&name=" + name);
+    return getDataDirectory(nodeId)
+        .resolve("copies")
+        .resolve(resource.get("id").asText() + "-" + resource.get("epoch").asText())
+        .resolve("data");
   }
 
   private long getListedBytes() {

@@ -208,7 +208,7 @@ final class ReplicaFiles {
   /** See {@link ReplicaHistory#checkForkPoint}. */
   void checkForkPoint(CopyStore openStore) throws ReplicaUnavailableException {
     if (replica.getRecord().hasForkPoint()) {
-      replica.getRewriter().getHistory().checkForkPoint(openStore.getVersionedDigest());
+      replica.getRewriter().getHistory().checkForkPoint(openStore);
     }
   }
 

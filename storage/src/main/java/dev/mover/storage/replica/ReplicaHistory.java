@@ -77,14 +77,17 @@ public final class ReplicaHistory {
    * point. A member that the leader left out may have copied a later version of the source, and
    * would skip the fork's first writes as a redo. Must precede each change and each read.
    */
-  void checkForkPoint(VersionedDigest stored) throws ReplicaUnavailableException {
+  void checkForkPoint(CopyStore store) throws ReplicaUnavailableException {
     ForkPoint point = replica.getRecord().getForkPoint();
     if (point.getDigest().isEmpty() || !needsForkCheck()) {
       return;
     }
+    VersionedDigest stored = store.getVersionedDigest();
     try {
+      // The source's files grow before its version does, and the digest ignores zeros.
       if (stored.version() == point.getVersion()
-          && stored.digest().toBytes().equals(point.getDigest())) {
+          && stored.digest().toBytes().equals(point.getDigest())
+          && store.getVolumeSizeBytes() == point.getVolumeSizeBytes()) {
         markers.removeMarkerDurably(replica.getId());
         return;
       }
@@ -93,7 +96,7 @@ public final class ReplicaHistory {
       throw state.handleFlushFailure(e);
     }
     LOG.info(
-        "Replica {} is copied again, because it has version {}, but the fork began at {}",
+        "Replica {} is copied again, because its version {} differs from the fork point at {}",
         replica.getPath(),
         stored.version(),
         point.getVersion());

@@ -46,4 +46,8 @@ A member that is silent for 2 s cannot be told from a dead one, so the move cont
 `DiskFillsDuringFlushTest.storageMemberRepairsTheReplica` timed out waiting for `storage.flush` in one of two full test runs. It armed that point, wrote, and armed it again, which deletes the marker of a thread that is already blocked there.
 It now arms the point once, and its assertions are unchanged.
 With a wait for that point added after the write, the old test failed that way for both kinds. The new one then passed for a repository, but for a volume, at a load average of 190, the member never logged `Cannot flush the replica`.
-**That second failure is unexplained.** Without the added wait, the new test passed in its one run.
+Without the added wait, the new test passed in its one run.
+
+**That second failure was the test's.** A volume checks the space again before each batch of its write-back, which follows `storage.flush`. If the periodic measurement falls between the fill and the release,
+the batch is refused before it writes: the changes stay in memory, the replica has no fault, and nothing is logged. `volumeStaysIntactIfTheMemberMeasuresTheFullDiskBeforeItWrites` forces that order.
+The first test now blocks a volume after that check, so that its write always meets ENOSPC. Its assertions are unchanged.

@@ -82,15 +82,43 @@ final class DiskFillsDuringFlushTest extends RecoveryTestBase {
       source.startMembers();
       TestResource resource = createResource(kind, source, 4096);
       source.awaitTruncation();
-      cluster.getFailpoints(nodeId).setAction("storage.flush", Action.BLOCK);
+      // A volume checks the space again for each batch. Each failpoint follows the last check.
+      String failpoint =
+          kind == TestResource.Kind.VOLUME ? "volume.writeBack.admitted" : "storage.flush";
+      cluster.getFailpoints(nodeId).setAction(failpoint, Action.BLOCK);
       resource.writeData(64 << 10);
 
-      fillDiskAt("storage.flush", nodeId, fileSystem, "Cannot flush the replica");
+      fillDiskAt(failpoint, nodeId, fileSystem, "Cannot flush the replica");
 
       resource.completeWrite();
       awaitCompleteReplicas(resource, source);
       source.awaitTruncation();
       assertThat(readLog(nodeId)).doesNotContain("Halting");
+    }
+  }
+
+  @Test
+  void volumeStaysIntactIfTheMemberMeasuresTheFullDiskBeforeItWrites() throws IOException {
+    String nodeId = source.awaitFollower();
+    try (SmallFileSystem fileSystem = new SmallFileSystem(cluster, nodeId)) {
+      source.startMembers();
+      TestResource volume = createResource(TestResource.Kind.VOLUME, source, 4096);
+      source.awaitTruncation();
+      cluster.getFailpoints(nodeId).setAction("volume.writeBack.failed", Action.PASS);
+      cluster.getFailpoints(nodeId).setAction("storage.flush", Action.BLOCK);
+      volume.writeData(64 << 10);
+      awaitFailpoint(nodeId, "storage.flush");
+
+      fileSystem.exhaustSpace();
+      awaitLogMessage(nodeId, "this member stores no new content");
+      cluster.getFailpoints(nodeId).clearAction("storage.flush");
+      awaitFailpoint(nodeId, "volume.writeBack.failed");
+      fileSystem.releaseSpace();
+
+      volume.completeWrite();
+      awaitCompleteReplicas(volume, source);
+      source.awaitTruncation();
+      assertThat(readLog(nodeId)).doesNotContain("Halting", "Cannot flush the replica");
     }
   }
 

@@ -5,6 +5,7 @@ import static dev.mover.volume.VolumeGeometry.GROUP_CHUNKS;
 
 import com.google.protobuf.ByteString;
 import dev.mover.runtime.background.BackgroundScheduler;
+import dev.mover.runtime.failure.Failpoints;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -43,6 +44,7 @@ final class GroupWriter {
   void writeGroups(List<PendingGroup> groups, boolean isPaced) throws IOException {
     long allocationBytes = groups.stream().mapToLong(PendingGroup::getAllocationBytes).sum();
     files.getPendingChanges().getWriteBackGate().admitWrite(allocationBytes);
+    Failpoints.reach("volume.writeBack.admitted");
     List<OverwriteGuard.Expectation> runs = listRuns(groups);
     for (int index = 0; isPaced && index < runs.size(); index++) {
       BackgroundScheduler.PROCESS.awaitLogWrite(

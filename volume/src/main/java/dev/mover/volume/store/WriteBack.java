@@ -6,6 +6,7 @@ import com.google.common.base.Throwables;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.concurrent.ProgressMonitor;
 import dev.mover.runtime.concurrent.WorkerThreads;
+import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.file.FullDisk;
 import dev.mover.storage.spi.InsufficientSpaceException;
 import java.io.IOException;
@@ -311,6 +312,9 @@ final class WriteBack {
       lock.unlock();
     }
     pool.recordProgress();
+    if (error != null) {
+      Failpoints.reachUnchecked("volume.writeBack.failed", "");
+    }
   }
 
   private void recordFailure(Throwable error) {

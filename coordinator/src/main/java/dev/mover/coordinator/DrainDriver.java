@@ -202,10 +202,10 @@ final class DrainDriver implements MoveObserver {
                 sizesBytes.getOrDefault(copy.resourceId(), 0L),
                 copy.name()));
     List<Candidate> candidates = groupByRules(listed);
-    Map<String, Double> requestRates = getRequestRates(readBusyCopies());
+    List<BusyCopies.BusyCopy> busyCopies = readBusyCopies();
     synchronized (this) {
       scheduler.replaceCandidates(candidates);
-      scheduler.setRequestRates(requestRates);
+      rankCandidates(busyCopies);
     }
   }
 
@@ -337,7 +337,7 @@ final class DrainDriver implements MoveObserver {
       if (!drain.getPartial()) {
         addCandidates(Lists.transform(copies, Candidate::from));
       }
-      scheduler.setRequestRates(getRequestRates(copies));
+      rankCandidates(copies);
       beginMoves();
     }
   }
@@ -352,11 +352,16 @@ final class DrainDriver implements MoveObserver {
     }
   }
 
-  private static Map<String, Double> getRequestRates(List<BusyCopies.BusyCopy> copies) {
+  private synchronized void rankCandidates(List<BusyCopies.BusyCopy> copies) {
     Map<String, Double> ratesById = new HashMap<>();
     copies.forEach(
         copy -> ratesById.put(copy.getId().getResourceId(), copy.getRequestsPerSecond()));
-    return ratesById;
+    scheduler.setRequestRates(ratesById);
+    scheduler.setHeldResources(
+        copies.stream()
+            .filter(BusyCopies.BusyCopy::getIsHeld)
+            .map(copy -> copy.getId().getResourceId())
+            .toList());
   }
 
   private synchronized void beginMoves() {

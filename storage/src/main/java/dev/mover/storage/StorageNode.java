@@ -308,7 +308,7 @@ public final class StorageNode implements Closeable {
     steps.registerGetCopies(queries::getCopies);
     server.register(StorageMethods.LIST_COPIES, queries::listCopies);
     server.register(StorageMethods.LIST_CHANGED_COPIES, queries::listChangedCopies);
-    BusyCopyService busyCopies = new BusyCopyService(group, replicas);
+    BusyCopyService busyCopies = new BusyCopyService(group, replicas, diskSpace.getGroupSpace());
     server.register(StorageMethods.LIST_BUSY_COPIES, _ -> busyCopies.listBusyCopies());
     server.register(StorageMethods.READ_BACKUP, queries::readBackup);
     server.register(StorageMethods.LIST_PENDING_DELETIONS, queries::listPendingDeletions);

@@ -3,9 +3,13 @@ package dev.mover.faults.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Futures;
+import com.google.protobuf.Empty;
 import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
+import dev.mover.protocol.BusyCopies;
+import dev.mover.rpc.service.StorageMethods;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,12 +40,27 @@ final class FullNamespaceHoldTest extends RecoveryTestBase {
       }
 
       assertThat(countSentBytes() - startBytes).isLessThan(3L * MEBIBYTE);
+      assertThat(listBusyCopies(leaderId))
+          .filteredOn(BusyCopies.BusyCopy::getIsHeld)
+          .extracting(BusyCopies.BusyCopy::getName)
+          .containsExactly(resource.getName());
       moveResource(resource);
       Futures.getUnchecked(write);
       resource.assertContent();
     } finally {
       source.restartWithSetting("storage.reservedSpace", "16MiB");
     }
+  }
+
+  private List<BusyCopies.BusyCopy> listBusyCopies(String leaderId) throws IOException {
+    return cluster
+        .getRpcClient()
+        .call(
+            cluster.getCluster().getNode(leaderId).getConfig().listenAddress(),
+            StorageMethods.LIST_BUSY_COPIES,
+            Empty.getDefaultInstance(),
+            Duration.ofMinutes(1))
+        .getCopiesList();
   }
 
   private long countSentBytes() {

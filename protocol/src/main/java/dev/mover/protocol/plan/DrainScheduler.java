@@ -107,6 +107,9 @@ public final class DrainScheduler {
 
   private static final int MAX_CONCURRENT_RUN_COUNT = 16;
 
+  /** A drain with held writes starts with the window that another has at this age. */
+  private static final Duration HELD_START_AGE = Duration.ofMillis(2_250);
+
   private final Map<String, Integer> placementAttemptsById = new HashMap<>();
   private final DrainQueue queue = new DrainQueue();
   private final DrainWindow window = new DrainWindow();
@@ -116,6 +119,7 @@ public final class DrainScheduler {
   private final Map<String, DrainMove> movesById = new HashMap<>();
   private final Set<String> assignedResourceIds = new HashSet<>();
   private final Map<String, Candidate> largeCandidatesByMoveId = new HashMap<>();
+  private final Set<String> heldResourceIds = new HashSet<>();
   private int bulkMoveCount;
 
   /** Set when a whole run fits, and cleared when no further move does. */
@@ -142,6 +146,18 @@ public final class DrainScheduler {
   /** Ranks the queued resources among {@code requestRatesById} before all others. */
   public void setRequestRates(Map<String, Double> requestRatesById) {
     queue.setRequestRates(requestRatesById);
+  }
+
+  /**
+   * Takes the queued resources whose writes a full source holds. Their clients' wait matters more
+   * than the drain's tail, and more than a slow start.
+   */
+  public void setHeldResources(Collection<String> resourceIds) {
+    heldResourceIds.retainAll(assignedResourceIds);
+    heldResourceIds.addAll(resourceIds);
+    if (!resourceIds.isEmpty()) {
+      window.advanceTime(HELD_START_AGE);
+    }
   }
 
   /** Takes every unfinished move of the cluster. Call this about once a second. */
@@ -397,6 +413,12 @@ public final class DrainScheduler {
     if (hasSmall && 2 * largeCount >= drain.getConcurrency()) {
       return null;
     }
+    Candidate busiest = queue.peekLarge(largeCandidatesByMoveId.values(), 0);
+    if (busiest != null && heldResourceIds.contains(busiest.resourceId())) {
+      return hasHeldCapacity(drain) && (DrainMove.isBulk(busiest) || hasMediumCapacity(hasSmall))
+          ? busiest
+          : null;
+    }
     long maxCriticalCount = byteWindow.getHalfMoveCount(drain.getMaxBytesPerSecond());
     if (!byteWindow.hasCapacity(drain.getMaxBytesPerSecond())) {
       // The busy resources are known first, and may fill the window before the listing arrives.
@@ -405,13 +427,27 @@ public final class DrainScheduler {
           ? critical
           : null;
     }
-    if (countWindowedMoves() < window.getSize()
-        && largeCount - bulkMoveCount < MAX_MEDIUM_MOVE_COUNT
-        && !(hasSmall && 2 * (largeCount - bulkMoveCount) >= window.getSize())) {
+    if (hasMediumCapacity(hasSmall)) {
       return queue.peekLarge(largeCandidatesByMoveId.values(), maxCriticalCount);
     }
     Candidate largest = queue.peekLargest();
     return largest != null && DrainMove.isBulk(largest) ? largest : null;
+  }
+
+  /** Long moves of idle resources may fill the byte window before a write is held. */
+  private boolean hasHeldCapacity(DrainRecord drain) {
+    return byteWindow.hasCapacity(drain.getMaxBytesPerSecond())
+        || largeCandidatesByMoveId.values().stream()
+                .filter(candidate -> heldResourceIds.contains(candidate.resourceId()))
+                .count()
+            < byteWindow.getHalfMoveCount(drain.getMaxBytesPerSecond());
+  }
+
+  private boolean hasMediumCapacity(boolean hasSmall) {
+    int mediumCount = largeCandidatesByMoveId.size() - bulkMoveCount;
+    return countWindowedMoves() < window.getSize()
+        && mediumCount < MAX_MEDIUM_MOVE_COUNT
+        && !(hasSmall && 2 * mediumCount >= window.getSize());
   }
 
   private int countWindowedMoves() {

@@ -166,6 +166,39 @@ final class DrainSchedulerTest {
   }
 
   @Test
+  void heldResourcesSkipTheSlowStartAndPrecedeThoseThatWouldBeTheTail() {
+    scheduler = new DrainScheduler();
+    setConcurrency(256);
+    List<String> heldIds =
+        LongStream.range(2 * MIB, 2 * MIB + 100).mapToObj(Long::toString).toList();
+    setCandidates(
+        LongStream.concat(heldIds.stream().mapToLong(Long::parseLong), LongStream.of(GIB, GIB + 1))
+            .toArray());
+    holdWrites(heldIds);
+
+    assertThat(beginMoves(createDestinations(4)))
+        .extracting(BeginMove::getResourceId)
+        .hasSize(DrainWindow.MIN_SIZE)
+        .isSubsetOf(heldIds);
+  }
+
+  @Test
+  void heldResourcesStartAlthoughIdleOnesFillTheByteWindow() {
+    setConcurrency(256);
+    setCandidates(LongStream.range(GIB, GIB + 8).toArray());
+    assertThat(beginMoves(DESTINATION)).hasSize(8);
+
+    setCandidates(LongStream.range(100 * MIB, 100 * MIB + 10).toArray());
+    assertThat(beginMoves(DESTINATION)).isEmpty();
+    holdWrites(LongStream.range(100 * MIB, 100 * MIB + 10).mapToObj(Long::toString).toList());
+    assertThat(beginMoves(DESTINATION)).hasSize(4);
+
+    // The source no longer lists the copies that are moving.
+    holdWrites(LongStream.range(100 * MIB + 4, 100 * MIB + 10).mapToObj(Long::toString).toList());
+    assertThat(beginMoves(DESTINATION)).isEmpty();
+  }
+
+  @Test
   void slowDestinationOfSmallMovesReceivesNoLargeOne() {
     NamespaceStatus[] namespaces = createDestinations(3);
     setCandidates(LongStream.range(1, 200).toArray());
@@ -673,6 +706,11 @@ final class DrainSchedulerTest {
       PlanDrainRequest request, NamespaceStatus... namespaces) {
     return new DrainEstimator(
         request, new ClusterWork(List.of(namespaces), List.of(), List.of(), 0));
+  }
+
+  private void holdWrites(List<String> resourceIds) {
+    scheduler.setRequestRates(resourceIds.stream().collect(Collectors.toMap(id -> id, _ -> 10.0)));
+    scheduler.setHeldResources(resourceIds);
   }
 
   private void setConcurrency(int concurrency) {

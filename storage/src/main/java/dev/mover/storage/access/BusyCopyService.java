@@ -2,12 +2,15 @@ package dev.mover.storage.access;
 
 import dev.mover.protocol.BusyCopies;
 import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.storage.peer.NamespaceGroup;
+import dev.mover.storage.replica.GroupSpace;
 import dev.mover.storage.replica.Replica;
 import dev.mover.storage.replica.ReplicaSet;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,12 +24,17 @@ public final class BusyCopyService {
 
   private static final int SIZE_CONCURRENCY = 16;
 
+  /** A gateway repeats a held write several times in this period. */
+  private static final Duration HOLD_PERIOD = Duration.ofSeconds(1);
+
   private record Sample(Replica replica, BusyCopies.BusyCopy.Builder copy) {}
 
   private final NamespaceGroup group;
   private final ReplicaSet replicas;
+  private final GroupSpace space;
 
-  public BusyCopyService(NamespaceGroup group, ReplicaSet replicas) {
+  public BusyCopyService(NamespaceGroup group, ReplicaSet replicas, GroupSpace space) {
+    this.space = space;
     this.group = group;
     this.replicas = replicas;
   }
@@ -34,6 +42,7 @@ public final class BusyCopyService {
   public BusyCopies listBusyCopies() throws IOException {
     group.checkLeader();
     long nowNanos = System.nanoTime();
+    boolean isFull = !space.acceptsContent();
     List<Sample> samples = new ArrayList<>();
     for (Replica replica : replicas.getReplicas()) {
       double rate = replica.getRequestRate().getRequestsPerSecond(nowNanos);
@@ -45,9 +54,15 @@ public final class BusyCopyService {
                 BusyCopies.BusyCopy.newBuilder()
                     .setId(record.getId())
                     .setName(record.getAttributes().getName())
-                    .setRequestsPerSecond(rate)));
+                    .setRequestsPerSecond(rate)
+                    .setIsHeld(
+                        isFull
+                            && replica
+                                .getRequestRate()
+                                .hasWriteAfter(nowNanos - HOLD_PERIOD.toNanos()))));
       }
     }
+    promoteHeldVolumes(samples);
     samples.sort(Comparator.comparingDouble(sample -> -sample.copy().getRequestsPerSecond()));
     List<Sample> busiest = samples.subList(0, Math.min(samples.size(), MAX_COPY_COUNT));
     ParallelTasks.runAll(
@@ -57,5 +72,20 @@ public final class BusyCopyService {
     BusyCopies.Builder response = BusyCopies.newBuilder();
     busiest.forEach(sample -> response.addCopies(sample.copy()));
     return response.build();
+  }
+
+  /**
+   * Each held push is repeated, but a volume's client stops at its first held writes. Its rate is
+   * therefore unknown, and it counts as the highest.
+   */
+  private static void promoteHeldVolumes(List<Sample> samples) {
+    double maxRate =
+        samples.stream().mapToDouble(each -> each.copy().getRequestsPerSecond()).max().orElse(0);
+    for (Sample sample : samples) {
+      if (sample.copy().getIsHeld()
+          && sample.replica().getRecord().getSpec().getKind() == ResourceKind.VOLUME) {
+        sample.copy().setRequestsPerSecond(maxRate);
+      }
+    }
   }
 }

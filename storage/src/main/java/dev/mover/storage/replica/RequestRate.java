@@ -11,8 +11,12 @@ public final class RequestRate {
 
   private double requestsPerSecond;
   private long updateNanos;
+  private boolean hasWrite;
+  private long writeNanos;
 
-  public void recordWrite(long nowNanos) {
+  public synchronized void recordWrite(long nowNanos) {
+    hasWrite = true;
+    writeNanos = nowNanos;
     addRequest(1, nowNanos);
   }
 
@@ -28,6 +32,10 @@ public final class RequestRate {
 
   public synchronized boolean hasRequestAfter(long timeNanos) {
     return requestsPerSecond > 0 && updateNanos - timeNanos > 0;
+  }
+
+  public synchronized boolean hasWriteAfter(long timeNanos) {
+    return hasWrite && writeNanos - timeNanos > 0;
   }
 
   private synchronized void addRequest(double weight, long nowNanos) {

@@ -52,6 +52,7 @@ final class AdmissionController {
     final TokenBucket counted = new TokenBucket();
     final TokenBucket estimated = new TokenBucket();
     final TokenBucket reserved = new TokenBucket();
+    final BurstRate bursts = new BurstRate();
     double intervalCounted;
     double intervalEstimated;
     double intervalExpected;
@@ -140,7 +141,7 @@ final class AdmissionController {
     }
     boolean endsInterval = getRemainingIntervalNanos() <= 0;
     // Reading a counter costs more than most of the operations that it meters.
-    boolean isLimitRelevant = hadWaiters || estimator.isCapacityKnown();
+    boolean isLimitRelevant = hadWaiters || estimator.isCapacityKnown() || profile.hasBursts();
     if (endsInterval || (isLimitRelevant && nowNanos - counterNanos >= COUNTER_INTERVAL_NANOS)) {
       chargeCountedUsage();
     }
@@ -245,6 +246,9 @@ final class AdmissionController {
       Account account = accounts.get(index);
       double usage = (double) Math.max(0, totals[index] - previousTotals[index]);
       account.intervalCounted += usage;
+      if (profile.hasBursts()) {
+        account.bursts.recordUsage(usage, (updateNanos - counterNanos) / 1e9);
+      }
       account.counted.refillBalance(
           (updateNanos - counterNanos) / 1e9, usage, profile.getCountedBurstSeconds());
       account.counted.limitDebt(MAX_DEBT_SECONDS);
@@ -285,7 +289,8 @@ final class AdmissionController {
                     new Usage(
                         computeThroughput(account, seconds, delay),
                         Math.min(
-                            1, account.intervalExpected / Math.max(1, account.intervalCounted))))
+                            1, account.intervalExpected / Math.max(1, account.intervalCounted)),
+                        account.bursts.getRate()))
             .toList();
     if (!estimator.isDraining()) {
       accounts.forEach(account -> account.updateScale(seconds));

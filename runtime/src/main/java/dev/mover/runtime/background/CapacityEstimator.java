@@ -177,7 +177,7 @@ final class CapacityEstimator {
   /** Returns whether the delay is taken for saturation. */
   private boolean handleDelay(double excessSeconds, boolean isBacklogged) {
     boolean mayBeNoise = profile.getMaxNoiseSeconds() > 0;
-    if (mayBeNoise && !isBacklogged && isUtilizationBelow(LIGHT_UTILIZATION)) {
+    if (mayBeNoise && !isBacklogged && isUseLight()) {
       // The throughput of work that waits for nothing here is its demand, and no capacity.
       remainingGapCount = 0;
       return false;
@@ -269,6 +269,11 @@ final class CapacityEstimator {
       }
     }
     return isConfirmed;
+  }
+
+  /** Under a limit far above the capacity, each burst forms a queue although little of it is used. */
+  private boolean isUseLight() {
+    return dimensions.stream().allMatch(each -> each.getBurstUtilization() < LIGHT_UTILIZATION);
   }
 
   private boolean isUtilizationBelow(double fraction) {

@@ -25,8 +25,9 @@ final class DimensionLimit {
    * The use during one interval.
    *
    * @param backgroundShare roughly which part of {@code throughput} background work has caused
+   * @param burstRate see {@link BurstRate}
    */
-  record Usage(double throughput, double backgroundShare) {}
+  record Usage(double throughput, double backgroundShare, double burstRate) {}
 
   private final double minCapacity;
   private final double heldFraction;
@@ -46,6 +47,7 @@ final class DimensionLimit {
   private double sustainedThroughput;
   private double peakThroughput;
 
+  private double burstRate = Double.POSITIVE_INFINITY;
   private double meanBackgroundShare;
   private double measuredUsage;
   private double measuredSeconds;
@@ -78,6 +80,11 @@ final class DimensionLimit {
     return meanThroughput / limit;
   }
 
+  /** Like {@link #getUtilization}, of the rate that bursts have reached if that is lower. */
+  double getBurstUtilization() {
+    return meanThroughput / Math.min(limit, burstRate);
+  }
+
   /** Returns the part of the limit that has been used since {@link #beginMeasurement}. */
   double getMeasuredUtilization() {
     return getMeasuredThroughput() / limit;
@@ -98,6 +105,7 @@ final class DimensionLimit {
     sustainedThroughput += (throughput - sustainedThroughput) / SUSTAINED_INTERVAL_COUNT;
     peakThroughput =
         Math.max(sustainedThroughput, peakThroughput * Math.exp(-seconds / PEAK_DECAY_SECONDS));
+    burstRate = usage.burstRate();
     meanBackgroundShare = (meanBackgroundShare + usage.backgroundShare()) / 2;
     measuredUsage += throughput * seconds;
     measuredSeconds += seconds;

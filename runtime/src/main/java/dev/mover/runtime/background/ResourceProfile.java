@@ -67,6 +67,11 @@ enum ResourceProfile {
     return rates;
   }
 
+  /** Returns whether only the limit spreads the work, and no bound on what is in flight. */
+  boolean hasBursts() {
+    return this == UPLINK;
+  }
+
   /** Returns the size of a request that is large enough to distort an interval's throughput. */
   int getMaxTransferBytes() {
     return this == DISK ? BackgroundScheduler.MAX_OPERATION_BYTES : 0;

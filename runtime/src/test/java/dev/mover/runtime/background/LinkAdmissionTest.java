@@ -29,6 +29,8 @@ class LinkAdmissionTest {
     double meanNoiseNanos;
     long extraDelayNanos;
     int probeCount;
+    long queuedBytes = Long.MAX_VALUE;
+    boolean isWaiting = true;
 
     Node(SimulatedResource link, Position position) {
       this.link = link;
@@ -40,11 +42,15 @@ class LinkAdmissionTest {
     }
 
     void runStep() {
-      controller.advanceTime(link.nowNanos, /* hadWaiters= */ true);
+      if (queuedBytes > 0) {
+        controller.advanceTime(link.nowNanos, isWaiting);
+      }
       long quantumBytes = Math.clamp((long) (controller.getLimit(0) / 2000), 16 << 10, 256 << 10);
-      while (controller.tryAdmit(Work.createCharge(quantumBytes)) == 0) {
+      while (queuedBytes > 0 && controller.tryAdmit(Work.createCharge(quantumBytes)) == 0) {
+        queuedBytes -= quantumBytes;
         link.submitRequest(quantumBytes, _ -> {});
       }
+      isWaiting = queuedBytes > 0;
       if (link.nowNanos % PROBE_INTERVAL_NANOS != 0) {
         return;
       }
@@ -159,6 +165,45 @@ class LinkAdmissionTest {
     link.clientRequestsPerSecond = 0;
     link.runFor(0.5);
     assertThat(link.runFor(2).utilization()).isGreaterThan(0.93);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void nodesShareOneLink(Position position) {
+    SimulatedResource link = createLink(1e9);
+    for (int count = 0; count < 9; count++) {
+      new Node(link, position);
+    }
+    link.runFor(3);
+
+    Result result = link.runFor(30);
+
+    assertThat(result.utilization()).isGreaterThan(0.95);
+    assertThat(result.clientP99Millis()).isLessThan(10);
+  }
+
+  /** The limit for the namespace's clients may admit less than the link could send. */
+  @Test
+  void piecesThatLeaveTheLinkPartlyIdleFormNoQueue() {
+    for (double piecesPerSecond : new double[] {57, 72}) {
+      SimulatedResource link = createLink(125e6);
+      link.clientRequestsPerSecond = 25e6 / link.clientRequestBytes;
+      Node node = new Node(link, Position.LOCAL);
+      node.queuedBytes = 0;
+      link.addStepListener(
+          () -> {
+            if (link.random.nextDouble() < piecesPerSecond * SimulatedResource.STEP_NANOS / 1e9) {
+              node.queuedBytes += 1 << 20;
+            }
+          });
+      link.runFor(5);
+
+      Result result = link.runFor(120);
+
+      assertThat(node.queuedBytes).as("at %s pieces/s", piecesPerSecond).isLessThan(32 << 20);
+      assertThat(result.clientP90Millis()).as("at %s pieces/s", piecesPerSecond).isLessThan(3);
+      assertThat(result.clientP99Millis()).as("at %s pieces/s", piecesPerSecond).isLessThan(5);
+    }
   }
 
   @Test

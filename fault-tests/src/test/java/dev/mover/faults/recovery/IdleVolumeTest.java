@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
+import dev.mover.runtime.file.PageCache;
 import dev.mover.storage.replica.VolumeStamp;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +66,15 @@ final class IdleVolumeTest extends RecoveryTestBase {
     sweepOldCopy(moveResource(volume), "COMPLETED");
 
     assertThat(listRereadingMembers(source)).isEqualTo(source.getMemberIds());
+  }
+
+  @Test
+  void moveKeepsOnlyAVolumeThatWillBeRereadInThePageCache() throws IOException {
+    fillAndAwaitChecks();
+    assertThat(moveAndCountCachedRanges(source, destination)).isZero();
+
+    volume.writeData(4096);
+    assertThat(moveAndCountCachedRanges(destination, source)).isPositive();
   }
 
   @Test
@@ -216,6 +227,23 @@ final class IdleVolumeTest extends RecoveryTestBase {
       sweepOldCopy(movePath, "DIVERGED");
     }
     source.startMembers();
+  }
+
+  /** Returns how many replicas of the old copy have a range in the middle of the data cached. */
+  private long moveAndCountCachedRanges(TestGroup from, TestGroup to) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (String nodeId : from.getMemberIds()) {
+      files.add(locateReplica(volume, nodeId).resolve("data"));
+      PageCache.evictFile(files.getLast());
+    }
+    String movePath = startMove(volume, to);
+    awaitMove(movePath, "SWITCHED");
+    long count =
+        files.stream()
+            .filter(file -> PageCache.isRangeCached(file, 2L * MEBIBYTE, 256 << 10))
+            .count();
+    sweepOldCopy(movePath, "COMPLETED");
+    return count;
   }
 
   private static MemorySegment mapFirstPage(Path file, Arena arena) throws IOException {

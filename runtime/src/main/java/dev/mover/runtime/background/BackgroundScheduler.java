@@ -214,6 +214,15 @@ public final class BackgroundScheduler {
     return runReplicaWork(writes, System.nanoTime() - RECLAIM_PRIORITY_NANOS, operation);
   }
 
+  /** Waits before the check of an old copy reads data that the page cache holds. */
+  public void awaitCachedRead(long byteCount) {
+    Work charge = Work.createCharge(byteCount);
+    if (!tryUseAllowance(charge)) {
+      TimeSlices.beginBackgroundWork();
+      workRate.awaitAdmission(charge, System.nanoTime() + OLD_COPY_YIELD_NANOS);
+    }
+  }
+
   /** Like {@link #runMetadataRead}, before work that may also wait for something else. */
   public void awaitMetadataRead() {
     awaitDisk(reads, Work.createMetadataWork(/* entersWindow= */ false));

@@ -1,9 +1,11 @@
 package dev.mover.runtime.file;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
-/** Makes a verification see what the device stores, instead of what was written to the cache. */
+/** Lets a verification choose between what the device stores and what the kernel has cached. */
 public final class PageCache {
   private PageCache() {}
 
@@ -33,6 +35,17 @@ public final class PageCache {
     }
     if (result != -SystemCalls.ENOENT) {
       SystemCalls.checkResult(result, file);
+    }
+  }
+
+  /** Returns whether every page of a range is cached now. It reads nothing; see mincore(2). */
+  public static boolean isRangeCached(Path file, long offset, long length) {
+    try (Arena arena = Arena.ofConfined();
+        FileChannel channel = FileChannel.open(file)) {
+      return channel.map(FileChannel.MapMode.READ_ONLY, offset, length, arena).isLoaded();
+    } catch (IOException e) {
+      // The caller's own read reports the error.
+      return false;
     }
   }
 

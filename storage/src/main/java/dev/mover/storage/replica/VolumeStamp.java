@@ -1,9 +1,12 @@
 package dev.mover.storage.replica;
 
 import com.google.common.collect.ImmutableSet;
+import com.sun.management.OperatingSystemMXBean;
 import dev.mover.protocol.Change;
+import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.ResourceKind;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +35,10 @@ public final class VolumeStamp {
   private static final long MIN_STAMPED_BYTES = 1 << 20;
 
   private static final long MIN_EARLY_CHECK_BYTES = 4 << 20;
+
+  /** A member sends a third of a volume, and several move at once. */
+  private static final long MAX_CACHED_BYTES =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 2;
 
   /**
    * On these, the first write through a new mapping sets the change time. On tmpfs it does not if
@@ -75,6 +82,18 @@ public final class VolumeStamp {
         && replica.findKnownSizeBytes().orElse(0) >= MIN_EARLY_CHECK_BYTES
         && lastCheck == null
         && supportsStamps(replica.getPath());
+  }
+
+  /**
+   * Returns whether the volume is moving, its old copy will be read again, and the page cache may
+   * hold this member's share of the transfer until then.
+   */
+  public boolean expectsCachedReread() {
+    CopyRecord record = replica.getRecord();
+    Check check = lastCheck;
+    return record.getPinEpoch() != 0
+        && (check == null || check.version() != record.getVersion())
+        && replica.findKnownSizeBytes().orElse(0) <= MAX_CACHED_BYTES;
   }
 
   /** Returns whether no change was applied for long enough to expect none during a check. */

@@ -5,6 +5,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /** The source side of a restore. It retains what it needs until it is closed. Thread-safe. */
 public interface CopySnapshot extends Closeable {
@@ -25,6 +26,12 @@ public interface CopySnapshot extends Closeable {
 
   /** Returns empty if the answer is known to be large. */
   Optional<FirstRequest> findFirstRequest();
+
+  /**
+   * Precedes the first request. While {@code condition} holds, the check of the old copy is
+   * expected to read the served content again, so it is worth keeping in the page cache.
+   */
+  default void setRereadCondition(BooleanSupplier condition) {}
 
   @Override
   void close();

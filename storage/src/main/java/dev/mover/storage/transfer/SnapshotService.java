@@ -68,6 +68,9 @@ public final class SnapshotService {
   /** A piece that takes longer has waited for the disk, the uplink or a processor. */
   private static final long MAX_PROMPT_PIECE_NANOS = Duration.ofMillis(50).toNanos();
 
+  /** With a longer retention, a move's pages are evicted before its old copy is checked. */
+  private static final Duration MAX_CACHED_RETENTION = Duration.ofMinutes(1);
+
   private static final int PIECE_ADMISSION_BYTES = 16 << 10;
 
   /** A longer first answer is streamed to each receiver. */
@@ -80,6 +83,7 @@ public final class SnapshotService {
   private final NamespaceGroup group;
   private final ReplicaSet replicas;
   private final DelayProbes probes;
+  private final boolean isRetentionShort;
   private final Map<String, Session> sessions = new ConcurrentHashMap<>();
   private final AtomicLong promptPieceCount = new AtomicLong();
   private final AtomicLong delayedPieceCount = new AtomicLong();
@@ -106,7 +110,9 @@ public final class SnapshotService {
       StampedLock lock,
       AtomicLong renewedNanos) {}
 
-  public SnapshotService(NamespaceGroup group, ReplicaSet replicas, DelayProbes probes) {
+  public SnapshotService(
+      NamespaceGroup group, ReplicaSet replicas, DelayProbes probes, Duration oldCopyRetention) {
+    isRetentionShort = oldCopyRetention.compareTo(MAX_CACHED_RETENTION) <= 0;
     this.probes = probes;
     this.group = group;
     this.replicas = replicas;
@@ -326,13 +332,12 @@ public final class SnapshotService {
     try {
       long version = handle.getStore().getVersionedDigest().version();
       replica.getRewriter().getHistory().checkNoLostWrites(version);
+      CopySnapshot snapshot = handle.getStore().openSnapshot();
+      if (isRetentionShort) {
+        snapshot.setRereadCondition(replica.getVolumeStamp()::expectsCachedReread);
+      }
       return new Session(
-          replica,
-          handle,
-          version,
-          handle.getStore().openSnapshot(),
-          new StampedLock(),
-          new AtomicLong(System.nanoTime()));
+          replica, handle, version, snapshot, new StampedLock(), new AtomicLong(System.nanoTime()));
     } catch (IOException | RuntimeException e) {
       handle.close();
       throw e;

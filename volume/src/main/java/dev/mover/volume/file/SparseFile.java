@@ -205,6 +205,10 @@ public final class SparseFile implements Closeable {
     adviseAccess(offset, length, SystemCalls.POSIX_FADV_WILLNEED);
   }
 
+  public boolean isRangeCached(long offset, long length) {
+    return PageCache.isRangeCached(path, offset, length);
+  }
+
   /** See {@link PageCache#reloadRange}. */
   public void reloadRange(long offset, long length) throws IOException {
     checkResult(

@@ -9,7 +9,9 @@ enum Caching {
   /** Direct, and through {@link BackgroundScheduler} so that it does not delay the log. */
   BULK,
   /** Buffered, and through {@link BackgroundScheduler}. */
-  BUFFERED_BULK;
+  BUFFERED_BULK,
+  /** A read like {@link #BULK}, unless the page cache has the whole range. */
+  CACHED_OR_BULK;
 
   /** Below this length, a device round trip costs more than the page cache does. */
   private static final int MIN_DIRECT_BYTES = 128 << 10;
@@ -23,10 +25,10 @@ enum Caching {
   }
 
   boolean isDirect() {
-    return this == DIRECT || this == BULK;
+    return this == DIRECT || this == BULK || this == CACHED_OR_BULK;
   }
 
   boolean isBackground() {
-    return this == BULK || this == BUFFERED_BULK;
+    return this != BUFFERED && this != DIRECT;
   }
 }

@@ -22,24 +22,28 @@ record DataFile(SparseFile buffered, SparseFile direct) {
     void writeTo(SparseFile file) throws IOException;
   }
 
-  ByteString readRange(ChunkRange range, Caching caching) throws IOException {
-    BackgroundScheduler.DiskOperation<byte[]> read =
-        () ->
-            VolumeFiles.readBytes(
-                getFile(caching), range.getOffsetBytes(), (int) range.getLengthBytes());
-    return UnsafeByteOperations.unsafeWrap(
-        caching.isBackground()
-            ? BackgroundScheduler.PROCESS.runDiskRead(range.getLengthBytes(), read)
-            : read.runOperation());
+  @FunctionalInterface
+  private interface FileRead {
+    byte[] readFrom(SparseFile file) throws IOException;
   }
 
-  /** Hashes a range that is read from the device, without a copy on the heap. */
-  byte[] computeHashes(ChunkRange range, ChunkHasher hasher) throws IOException {
+  ByteString readRange(ChunkRange range, Caching caching) throws IOException {
+    return UnsafeByteOperations.unsafeWrap(
+        runRead(
+            range,
+            caching,
+            file ->
+                VolumeFiles.readBytes(file, range.getOffsetBytes(), (int) range.getLengthBytes())));
+  }
+
+  /** Hashes a range without a copy on the heap. */
+  byte[] computeHashes(ChunkRange range, Caching caching, ChunkHasher hasher) throws IOException {
     ByteBuffer hashes = ByteBuffer.allocate((int) range.getCount() * ChunkHashes.HASH_BYTES);
-    return BackgroundScheduler.PROCESS.runDiskRead(
-        range.getLengthBytes(),
-        () -> {
-          direct.readParts(
+    return runRead(
+        range,
+        caching,
+        file -> {
+          file.readParts(
               range.getOffsetBytes(),
               (int) range.getLengthBytes(),
               (index, part) ->
@@ -100,6 +104,18 @@ record DataFile(SparseFile buffered, SparseFile direct) {
               }
               return batch;
             });
+  }
+
+  private byte[] runRead(ChunkRange range, Caching caching, FileRead action) throws IOException {
+    if (caching == Caching.CACHED_OR_BULK
+        && buffered.isRangeCached(range.getOffsetBytes(), range.getLengthBytes())) {
+      BackgroundScheduler.PROCESS.awaitCachedRead(range.getLengthBytes());
+      return action.readFrom(buffered);
+    }
+    SparseFile file = getFile(caching);
+    return caching.isBackground()
+        ? BackgroundScheduler.PROCESS.runDiskRead(range.getLengthBytes(), () -> action.readFrom(file))
+        : action.readFrom(file);
   }
 
   private void runWrite(ChunkRange range, Caching caching, FileWrite action) throws IOException {

@@ -35,6 +35,7 @@ final class ReplicaVerifier {
   private final Map<Integer, int[]> fingerprintPages = new HashMap<>();
   private long mismatchedChunkCount;
   private boolean reloadsHashes;
+  private Caching caching = Caching.BULK;
 
   /** {@code files} are the files of {@code replica}, possibly opened again. */
   ReplicaVerifier(VolumeReplica replica, VolumeFiles files) {
@@ -51,6 +52,15 @@ final class ReplicaVerifier {
   void verifyDeviceContent() throws IOException {
     reloadsHashes = true;
     files.reloadSums();
+    verifyContent();
+  }
+
+  /**
+   * Like {@link #verifyContent}, and takes from the page cache what that holds. This shows every
+   * write to the files, but not whether the device can still return them.
+   */
+  void verifyCachedContent() throws IOException {
+    caching = Caching.CACHED_OR_BULK;
     verifyContent();
   }
 
@@ -129,14 +139,14 @@ final class ReplicaVerifier {
     if (reloadsHashes) {
       files.reloadHashPage(group);
     }
-    if (files.isFullAndIntact(group)) {
+    if (files.isFullAndIntact(group, caching)) {
       return;
     }
     ChunkRange range = ChunkRange.ofGroup(group, files.getGeometry());
     ChunkContent content =
         tornChunks.intersects(range.toRange())
             ? files.readUnverifiedGroup(group)
-            : replica.readContent(files, range, Caching.BULK);
+            : replica.readContent(files, range, caching);
     for (ChunkRange mismatch : content.findMismatches(files.getHasher())) {
       mismatch
           .selectChunks(index -> !tornChunks.contains(mismatch.start() + index))

@@ -9,6 +9,7 @@ import com.google.common.collect.TreeRangeSet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import dev.mover.protocol.Change;
+import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.file.DurableFiles;
 import dev.mover.runtime.file.FileTree;
@@ -261,9 +262,16 @@ final class VolumeCopyStore implements CopyStore, WriteBuffer {
   /** Reads all data whatever {@code checkContent} is, because the digest covers it. */
   @Override
   public void verify(boolean checkContent) throws IOException {
+    if (checkContent) {
+      PageCache.reloadFile(files.getDirectory().resolve(VolumeState.FILE_NAME));
+    }
+    runCheck(checkContent ? ReplicaVerifier::verifyDeviceContent : ReplicaVerifier::verifyContent);
+  }
+
+  private void runCheck(ParallelTasks.Action<ReplicaVerifier> check) throws IOException {
     if (!hasWritableFiles()) {
       try {
-        verifyFiles(checkContent);
+        verifyFiles(check);
         return;
       } catch (CorruptCopyException e) {
         // A concurrent write-back looks like a modification of the chunks that it replaces.
@@ -273,27 +281,19 @@ final class VolumeCopyStore implements CopyStore, WriteBuffer {
       }
     }
     boolean isWritten = tryWriteAll();
-    verifyFiles(checkContent);
+    verifyFiles(check);
     if (isWritten) {
       dirtyMarker.recordVerification();
     }
   }
 
-  private void verifyFiles(boolean checkContent) throws IOException {
-    if (checkContent) {
-      PageCache.reloadFile(files.getDirectory().resolve(VolumeState.FILE_NAME));
-    }
+  private void verifyFiles(ParallelTasks.Action<ReplicaVerifier> check) throws IOException {
     verifyStateFile();
     try (VolumeFiles reopened = reopenFiles()) {
       if (!hasWritableFiles()) {
         reopened.enableReplacedDataCheck();
       }
-      ReplicaVerifier verifier = new ReplicaVerifier(replica, reopened);
-      if (checkContent) {
-        verifier.verifyDeviceContent();
-      } else {
-        verifier.verifyContent();
-      }
+      check.run(new ReplicaVerifier(replica, reopened));
     }
   }
 
@@ -331,7 +331,7 @@ final class VolumeCopyStore implements CopyStore, WriteBuffer {
   @Override
   public ByteString verifyOldCopy(FileTree tree, boolean isVerified) throws IOException {
     if (!isVerified) {
-      verify(false);
+      runCheck(ReplicaVerifier::verifyCachedContent);
     }
     verifyOverwrittenData();
     return ByteString.EMPTY;

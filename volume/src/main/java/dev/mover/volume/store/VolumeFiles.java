@@ -210,10 +210,10 @@ final class VolumeFiles implements Closeable {
   }
 
   /**
-   * Returns whether a group has no hole and no pending change, and the device holds data with its
+   * Returns whether a group has no hole and no pending change, and the file holds data with its
    * verified hashes. It takes no lock, so a concurrent change may also make it return false.
    */
-  boolean isFullAndIntact(int group) throws IOException {
+  boolean isFullAndIntact(int group, Caching caching) throws IOException {
     if (pending.copyGroup(group) != null) {
       return false;
     }
@@ -221,7 +221,7 @@ final class VolumeFiles implements Closeable {
       byte[] page = readHashPage(group);
       return ChunkHashes.countAllocated(page) == GROUP_CHUNKS
           && Arrays.equals(
-              page, dataFile.computeHashes(ChunkRange.ofGroup(group, getGeometry()), hasher));
+              page, dataFile.computeHashes(ChunkRange.ofGroup(group, getGeometry()), caching, hasher));
     } catch (CorruptCopyException | EOFException _) {
       return false;
     }

@@ -16,6 +16,7 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ final class VolumeSnapshot implements CopySnapshot {
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(4).build();
 
   private @Nullable SnapshotDelta listing;
+  private volatile BooleanSupplier rereadCondition = () -> false;
 
   VolumeSnapshot(VolumeReplica replica) throws IOException {
     this.replica = replica;
@@ -66,9 +68,11 @@ final class VolumeSnapshot implements CopySnapshot {
         }
       }
       case CHUNKS -> {
+        boolean isReread = rereadCondition.getAsBoolean();
         for (ChunkRange range : ChunkRange.decodeAll(request.getRanges())) {
           checkWithinVolume(range.end());
-          replica.readContent(files, range, Caching.forBulkTransfer(range)).writeTo(response);
+          Caching caching = isReread ? Caching.BUFFERED_BULK : Caching.forBulkTransfer(range);
+          replica.readContent(files, range, caching).writeTo(response);
         }
       }
       case TYPE_UNSPECIFIED, UNRECOGNIZED ->
@@ -81,6 +85,11 @@ final class VolumeSnapshot implements CopySnapshot {
   public Optional<FirstRequest> findFirstRequest() {
     return Optional.of(
         new FirstRequest(VolumeRestore.encodeListingRequest(), VolumeSnapshot::isCaptured));
+  }
+
+  @Override
+  public void setRereadCondition(BooleanSupplier condition) {
+    rereadCondition = condition;
   }
 
   @Override

@@ -14,6 +14,8 @@ import com.google.protobuf.ByteString;
 import dev.mover.protocol.Change;
 import dev.mover.protocol.Digest;
 import dev.mover.protocol.ResourceSpec;
+import dev.mover.runtime.file.FileTree;
+import dev.mover.storage.spi.CopySnapshot;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.PreparedWrite;
@@ -25,7 +27,9 @@ import dev.mover.volume.Extent;
 import dev.mover.volume.TemporaryDirectoryTest;
 import dev.mover.volume.TestCommands;
 import dev.mover.volume.TestVolume;
+import dev.mover.volume.file.SparseFile;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -51,6 +55,45 @@ class VolumeCopyStoreTest extends TemporaryDirectoryTest {
     SUM_MODIFIED,
     GROUP_ERASED,
     STATE_MODIFIED
+  }
+
+  @Example
+  void oldCopyCheckReadsOnlyWhatItsMoveHasNotCachedAndFindsAWriteThere() throws IOException {
+    Assume.that(!Files.getFileStore(directory).type().equals("tmpfs"));
+    try (TestVolume volume = TestVolume.create(directory, SIZE_BYTES)) {
+      volume.write(createWrite(0, 4 * GROUP_BYTES, 1));
+      volume.getStore().flush();
+      try (CopySnapshot snapshot = volume.getStore().openSnapshot()) {
+        snapshot.setRereadCondition(() -> true);
+        SnapshotRequest request =
+            SnapshotRequest.parseFrom(VolumeRestore.encodeListingRequest()).toBuilder()
+                .setType(SnapshotRequest.Type.CHUNKS)
+                .setRanges(ChunkRange.encodeAll(ChunkRange.ofBytes(0, 3L * GROUP_BYTES).splitByGroup()))
+                .build();
+        snapshot.serve(request.toByteString(), OutputStream.nullOutputStream());
+      }
+      FileTree tree = FileTree.read(directory);
+      var _ = volume.getStore().verifyOldCopy(tree, false);
+
+      long startBytes = countDeviceReadBytes();
+      var _ = volume.getStore().verifyOldCopy(tree, false);
+      assertThat(countDeviceReadBytes() - startBytes).isBetween((long) GROUP_BYTES, 2L * GROUP_BYTES - 1);
+
+      startBytes = countDeviceReadBytes();
+      volume.getStore().verify(true);
+      assertThat(countDeviceReadBytes() - startBytes).isGreaterThanOrEqualTo(4L * GROUP_BYTES);
+
+      for (SparseFile.Mode mode : List.of(SparseFile.Mode.READ_WRITE, SparseFile.Mode.DIRECT)) {
+        try (SparseFile data = SparseFile.open(directory.resolve("data"), mode)) {
+          assertThat(data.isRangeCached(0, GROUP_BYTES)).isTrue();
+          data.write(0, ByteString.copyFrom(createBytes(CHUNK_BYTES, 9)));
+          assertThatThrownBy(() -> volume.getStore().verifyOldCopy(tree, false))
+              .isInstanceOf(CorruptCopyException.class);
+          data.write(0, ByteString.copyFrom(createBytes(CHUNK_BYTES, 1)));
+          var _ = volume.getStore().verifyOldCopy(tree, false);
+        }
+      }
+    }
   }
 
   @Example

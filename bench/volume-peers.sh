@@ -1,15 +1,16 @@
 #!/usr/bin/env bash
-# Times reads and durable writes of a volume through fio and qemu-img, beside qemu-nbd on the same disk.
-# See docs/benchmark.md.
+# Times reads and durable writes of a volume through fio and qemu-img, beside qemu-nbd on the same disk,
+# and small writes beside the same hops in C. See docs/benchmark.md.
 set -euo pipefail
 
 if (($# < 1 || $# > 3)); then
-  echo "usage: volume-peers.sh NEW_DIRECTORY [SERVER[,SERVER] [SECONDS]]; the servers are mover and qemu-nbd" >&2
+  echo "usage: volume-peers.sh NEW_DIRECTORY [SERVER[,SERVER] [SECONDS]]; the servers are mover, qemu-nbd and hops" >&2
   exit 2
 fi
 directory="$1" duration_seconds="${3:-3}"
-IFS=, read -r -a servers <<<"${2:-mover,qemu-nbd}"
-launcher="${MOVER_LAUNCHER:-$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/../bin/mover}"
+IFS=, read -r -a servers <<<"${2:-mover,qemu-nbd,hops}"
+script_directory="$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")"
+launcher="${MOVER_LAUNCHER:-$script_directory/../bin/mover}"
 data_mib=512
 
 mkdir "$directory"
@@ -70,13 +71,45 @@ time_command() {
   echo -n " $1=$(((${EPOCHREALTIME/./} - start_micros) / 1000))"
 }
 
+# Prints the rates of small writes through a gateway, a leader and two followers that only sync their logs.
+measure_hops() {
+  cc -O2 -o "$directory/volume-hops" "$script_directory/peers/volume-hops.c"
+  "$directory/volume-hops" 20808 "$directory" &
+  echo $! >"$directory/hops.pid"
+  uri=nbd://127.0.0.1:20808
+  # The server listens before it creates its logs.
+  sleep 1
+  for depth in 32 1; do
+    run_fio "write_4k_depth_$depth" .write.iops rw=randwrite bs=4k "iodepth=$depth" "${timed[@]}"
+  done
+}
+
+# Prints the rates of a workspace's patterns on the filled export, and the times to copy a file system in and out.
+measure_workspace() {
+  local operations='.read.iops + .write.iops'
+  run_fio mixed_zipf_depth_8 "$operations" rw=randrw rwmixread=70 bssplit=4k/60:16k/25:64k/10:256k/5 blockalign=4k \
+    random_distribution=zipf:1.1 norandommap iodepth=8 "${timed[@]}"
+  run_fio write_512_depth_16 "$operations" rw=randwrite bs=512 norandommap iodepth=16 "${timed[@]}"
+  run_fio write_flush_16k "$operations" rw=write bs=16k fsync=1 "${timed[@]}"
+  run_fio read_128k_mib_s '.read.bw / 1024' rw=read bs=128k iodepth=2 "${timed[@]}"
+  uri="$(create_export "$server" files 4G)"
+  time_command files_in_ms qemu-img convert -n -f qcow2 -O raw "$directory/files.qcow2" "$uri"
+  time_command files_out_ms qemu-img convert -f raw -O raw "$uri" "$directory/files.raw"
+  qemu-img compare -q "$directory/files.qcow2" "$directory/files.raw"
+  rm "$directory/files.raw"
+}
+
+mke2fs -q -t ext4 -d "${MOVER_BENCH_FILES:-/usr/share}" "$directory/files.raw" 4G >/dev/null
+qemu-img convert -f raw -O qcow2 "$directory/files.raw" "$directory/files.qcow2"
+rm "$directory/files.raw"
 head --bytes "${data_mib}M" /dev/urandom >"$directory/dense.raw"
 truncate --size 100G "$directory/sparse.raw"
 dd if="$directory/dense.raw" of="$directory/sparse.raw" bs=1M count=8 seek=50000 conv=notrunc status=none
 timed=(time_based "runtime=$duration_seconds" ramp_time=1)
 for server in "${servers[@]}"; do
-  uri="$(create_export "$server" dense "${data_mib}M")"
   echo -n "$server:"
+  [[ "$server" != hops ]] || { measure_hops && echo && continue; }
+  uri="$(create_export "$server" dense "${data_mib}M")"
   run_fio write_1m_mib_s '.write.bw / 1024' rw=write bs=1m iodepth=16
   run_fio read_1m_mib_s '.read.bw / 1024' rw=read bs=1m iodepth=16
   for depth in 32 1; do
@@ -86,6 +119,7 @@ for server in "${servers[@]}"; do
   count_disk_usage "$([[ "$server" == mover ]] && echo 3 || echo 1)"
   time_command convert_in_ms qemu-img convert -n -f raw -O raw "$directory/dense.raw" "$uri"
   time_command compare_ms qemu-img compare -q -f raw -F raw "$directory/dense.raw" "$uri"
+  measure_workspace
   uri="$(create_export "$server" sparse 100G)"
   time_command convert_sparse_ms qemu-img convert -n -f raw -O raw "$directory/sparse.raw" "$uri"
   time_command compare_sparse_ms qemu-img compare -q -f raw -F raw "$directory/sparse.raw" "$uri"

@@ -156,7 +156,9 @@ public final class StorageNode implements Closeable {
     relays =
         new RelayService(client, config.advertisedAddress(), replicas, stores, probes, namespaces);
     repairer = new ReplicaRepairer(group, replicas, relays, namespaces, diskSpace);
-    snapshots = new SnapshotService(group, replicas, probes, settings.get(Settings.SWEEP_OLD_COPY_RETENTION));
+    snapshots =
+        new SnapshotService(
+            group, replicas, probes, settings.get(Settings.SWEEP_OLD_COPY_RETENTION));
     state =
         new NamespaceState(
             dataDirectory, group, replicas, payloads, payloadReplicator, repairer, diskSpace);

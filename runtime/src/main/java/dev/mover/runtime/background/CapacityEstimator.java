@@ -271,7 +271,9 @@ final class CapacityEstimator {
     return isConfirmed;
   }
 
-  /** Under a limit far above the capacity, each burst forms a queue although little of it is used. */
+  /**
+   * Under a limit far above the capacity, each burst forms a queue although little of it is used.
+   */
   private boolean isUseLight() {
     return dimensions.stream().allMatch(each -> each.getBurstUtilization() < LIGHT_UTILIZATION);
   }

@@ -114,7 +114,8 @@ record DataFile(SparseFile buffered, SparseFile direct) {
     }
     SparseFile file = getFile(caching);
     return caching.isBackground()
-        ? BackgroundScheduler.PROCESS.runDiskRead(range.getLengthBytes(), () -> action.readFrom(file))
+        ? BackgroundScheduler.PROCESS.runDiskRead(
+            range.getLengthBytes(), () -> action.readFrom(file))
         : action.readFrom(file);
   }
 

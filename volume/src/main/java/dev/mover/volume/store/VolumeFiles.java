@@ -221,7 +221,8 @@ final class VolumeFiles implements Closeable {
       byte[] page = readHashPage(group);
       return ChunkHashes.countAllocated(page) == GROUP_CHUNKS
           && Arrays.equals(
-              page, dataFile.computeHashes(ChunkRange.ofGroup(group, getGeometry()), caching, hasher));
+              page,
+              dataFile.computeHashes(ChunkRange.ofGroup(group, getGeometry()), caching, hasher));
     } catch (CorruptCopyException | EOFException _) {
       return false;
     }

@@ -68,7 +68,8 @@ class VolumeCopyStoreTest extends TemporaryDirectoryTest {
         SnapshotRequest request =
             SnapshotRequest.parseFrom(VolumeRestore.encodeListingRequest()).toBuilder()
                 .setType(SnapshotRequest.Type.CHUNKS)
-                .setRanges(ChunkRange.encodeAll(ChunkRange.ofBytes(0, 3L * GROUP_BYTES).splitByGroup()))
+                .setRanges(
+                    ChunkRange.encodeAll(ChunkRange.ofBytes(0, 3L * GROUP_BYTES).splitByGroup()))
                 .build();
         snapshot.serve(request.toByteString(), OutputStream.nullOutputStream());
       }
@@ -77,7 +78,8 @@ class VolumeCopyStoreTest extends TemporaryDirectoryTest {
 
       long startBytes = countDeviceReadBytes();
       var _ = volume.getStore().verifyOldCopy(tree, false);
-      assertThat(countDeviceReadBytes() - startBytes).isBetween((long) GROUP_BYTES, 2L * GROUP_BYTES - 1);
+      assertThat(countDeviceReadBytes() - startBytes)
+          .isBetween((long) GROUP_BYTES, 2L * GROUP_BYTES - 1);
 
       startBytes = countDeviceReadBytes();
       volume.getStore().verify(true);

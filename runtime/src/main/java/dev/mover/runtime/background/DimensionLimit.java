@@ -21,6 +21,9 @@ final class DimensionLimit {
   private static final int SUSTAINED_INTERVAL_COUNT = 4;
   private static final double PEAK_DECAY_SECONDS = 20;
 
+  /** A limit below this part of a recent throughput follows a collapse, which may end soon. */
+  private static final double COLLAPSED_FRACTION = 0.1;
+
   /**
    * The use during one interval.
    *
@@ -51,6 +54,9 @@ final class DimensionLimit {
   private double meanBackgroundShare;
   private double measuredUsage;
   private double measuredSeconds;
+
+  /** Like {@link #peakThroughput}, but no shortfall reduces it. */
+  private double recentMaxThroughput;
 
   DimensionLimit(ResourceProfile.Rates rates, double heldFraction) {
     this.heldFraction = heldFraction;
@@ -109,6 +115,9 @@ final class DimensionLimit {
     meanBackgroundShare = (meanBackgroundShare + usage.backgroundShare()) / 2;
     measuredUsage += throughput * seconds;
     measuredSeconds += seconds;
+    recentMaxThroughput =
+        Math.max(
+            sustainedThroughput, recentMaxThroughput * Math.exp(-seconds / PEAK_DECAY_SECONDS));
   }
 
   void beginProbe() {
@@ -133,7 +142,8 @@ final class DimensionLimit {
       // The capacity has changed, and a slow probe would take too long to find the new one.
       growth += MAX_GROWTH_PER_SECOND * Math.max(0, Math.log(limit / capacity / MAX_CREDIT_FACTOR));
     }
-    limit *= Math.exp(Math.min(growth, MAX_GROWTH_PER_SECOND) * seconds);
+    growth = isCollapsed() ? MAX_GROWTH_PER_SECOND : Math.min(growth, MAX_GROWTH_PER_SECOND);
+    limit *= Math.exp(growth * seconds);
   }
 
   /** Follows the first delay, by which a token bucket has spent its credit. */
@@ -151,7 +161,7 @@ final class DimensionLimit {
 
   /**
    * Sets the limit below the measured throughput, and returns whether that agrees with the previous
-   * capacity.
+   * capacity and is no collapse.
    *
    * @param endsProbe whether the previous capacity has held without delays, and so remains evidence
    */
@@ -165,7 +175,7 @@ final class DimensionLimit {
         Math.max(minCapacity, isConfirmed && endsProbe ? (capacity + measured) / 2 : measured);
     limit = heldFraction * capacity;
     isSaturated = true;
-    return isConfirmed;
+    return isConfirmed && !isCollapsed();
   }
 
   /** Follows a shortfall. Noise causes single ones, but not the loss of half the throughput. */
@@ -178,6 +188,10 @@ final class DimensionLimit {
 
   void restorePeak() {
     limit = Math.max(limit, peakThroughput);
+  }
+
+  private boolean isCollapsed() {
+    return limit < COLLAPSED_FRACTION * recentMaxThroughput;
   }
 
   private double getMeasuredThroughput() {

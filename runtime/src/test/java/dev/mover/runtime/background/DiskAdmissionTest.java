@@ -3,6 +3,7 @@ package dev.mover.runtime.background;
 import static dev.mover.runtime.background.SimulatedResource.STEP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import dev.mover.runtime.background.SimulatedResource.Model;
 import dev.mover.runtime.background.SimulatedResource.Result;
 import java.util.ArrayDeque;
@@ -210,6 +211,22 @@ class DiskAdmissionTest {
     disk.runFor(20);
     result = disk.runFor(5);
     assertThat(result.utilization()).isGreaterThan(0.8);
+  }
+
+  /** The writes of other nodes on a shared device leave its reads this little. */
+  @ParameterizedTest
+  @CsvSource({"6, 3", "6, 8", "12, 3", "12, 8", "25, 3", "25, 8"})
+  void limitRecoversSoonAfterABriefCollapse(int collapsedMibPerSecond, int collapseSeconds) {
+    SimulatedResource disk = new SimulatedResource(Model.SERIAL, 1000 * MIB, 16_000);
+    new Node(disk);
+    disk.runFor(10);
+    disk.bytesPerSecond = collapsedMibPerSecond * MIB;
+    disk.runFor(collapseSeconds);
+
+    disk.bytesPerSecond = 1000 * MIB;
+    disk.runFor(4);
+
+    assertThat(disk.runFor(0.5).utilization()).isGreaterThan(0.5);
   }
 
   @ParameterizedTest

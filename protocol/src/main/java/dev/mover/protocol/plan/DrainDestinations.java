@@ -355,7 +355,7 @@ final class DrainDestinations {
 
   private static long findMaxLatencyMicros(NamespaceStatus status) {
     return status.getReportsList().stream()
-        .mapToLong(report -> report.getLeadership().getLatencyMicros())
+        .mapToLong(report -> Math.max(report.getLeadership().getLatencyMicros(), report.getLeadership().getSlowestPeerMicros()))
         .max()
         .orElse(0);
   }

@@ -474,6 +474,25 @@ final class DrainSchedulerTest {
   }
 
   @Test
+  void avoidsADestinationWhoseMemberAnswersItsPeersLate() {
+    NamespaceStatus[] namespaces = createDestinations(3);
+    for (int index = 0; index < namespaces.length; index++) {
+      NamespaceStatus.Builder status = namespaces[index].toBuilder();
+      status
+          .addReportsBuilder()
+          .getLeadershipBuilder()
+          .setLatencyMicros(900)
+          .setSlowestPeerMicros(index == 0 ? 45_000 : 400);
+      namespaces[index] = status.build();
+    }
+    setCandidates(GIB, GIB + 1, GIB + 2, GIB + 3);
+
+    assertThat(beginMoves(namespaces))
+        .extracting(BeginMove::getDestination)
+        .containsOnly("ns-3", "ns-4");
+  }
+
+  @Test
   void avoidsADestinationWhoseMemberIsLeftOut() {
     NamespaceStatus[] namespaces = createDestinations(2);
     for (int index = 0; index < namespaces.length; index++) {

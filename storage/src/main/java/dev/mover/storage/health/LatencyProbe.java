@@ -8,21 +8,39 @@ import dev.mover.storage.peer.NamespaceGroup;
 import dev.mover.storage.peer.PeerMethods;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Estimates what this member would add to a commit as the leader: a sync of its log, and the round
  * trip to the fastest other member. A slow disk, link or processor raises it here, and not on the
- * other members. Thread-safe.
+ * other members. A process that is often paused takes its samples while it runs, so the round trip
+ * to the slowest member is measured too. Thread-safe.
  */
 final class LatencyProbe {
   private static final int SAMPLE_COUNT = 5;
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
+  private static final class Samples {
+    private final long[] samplesNanos = new long[SAMPLE_COUNT];
+    private int nextIndex;
+
+    synchronized void addSample(long nanos) {
+      samplesNanos[nextIndex] = nanos;
+      nextIndex = (nextIndex + 1) % SAMPLE_COUNT;
+    }
+
+    synchronized long getMedianMicros() {
+      long[] sorted = samplesNanos.clone();
+      Arrays.sort(sorted);
+      return sorted[0] == 0 ? 0 : TimeUnit.NANOSECONDS.toMicros(sorted[SAMPLE_COUNT / 2]);
+    }
+  }
+
   private final NamespaceGroup group;
-  private final long[] samplesNanos = new long[SAMPLE_COUNT];
-  private int nextSampleIndex;
+  private final Samples commits = new Samples();
+  private final Samples slowestPeers = new Samples();
   private long probedIndex;
 
   LatencyProbe(NamespaceGroup group) {
@@ -36,9 +54,10 @@ final class LatencyProbe {
       return;
     }
     probedIndex = appliedIndex;
-    AtomicBoolean isAnswered = new AtomicBoolean();
+    List<NodeAddress> peers = group.getPeers();
+    AtomicInteger answerCount = new AtomicInteger();
     long startNanos = System.nanoTime();
-    for (NodeAddress peer : group.getPeers()) {
+    for (NodeAddress peer : peers) {
       var _ =
           group
               .getClient()
@@ -50,23 +69,25 @@ final class LatencyProbe {
                   PROBE_TIMEOUT)
               .thenRun(
                   () -> {
-                    if (!isAnswered.getAndSet(true)) {
-                      recordRoundTrip(System.nanoTime() - startNanos);
+                    long roundTripNanos = System.nanoTime() - startNanos;
+                    int count = answerCount.incrementAndGet();
+                    if (count == 1) {
+                      commits.addSample(roundTripNanos + BackgroundScheduler.PROCESS.getSyncDurationNanos());
+                    }
+                    if (count == peers.size()) {
+                      slowestPeers.addSample(roundTripNanos);
                     }
                   });
     }
   }
 
   /** Returns the median of the latest samples, or 0 while there are too few. */
-  synchronized long getLatencyMicros() {
-    long[] sorted = samplesNanos.clone();
-    Arrays.sort(sorted);
-    return sorted[0] == 0 ? 0 : TimeUnit.NANOSECONDS.toMicros(sorted[SAMPLE_COUNT / 2]);
+  long getLatencyMicros() {
+    return commits.getMedianMicros();
   }
 
-  private synchronized void recordRoundTrip(long roundTripNanos) {
-    samplesNanos[nextSampleIndex] =
-        roundTripNanos + BackgroundScheduler.PROCESS.getSyncDurationNanos();
-    nextSampleIndex = (nextSampleIndex + 1) % SAMPLE_COUNT;
+  /** Like {@link #getLatencyMicros}, for the round trip to the slowest other member. */
+  long getSlowestPeerMicros() {
+    return slowestPeers.getMedianMicros();
   }
 }

@@ -98,6 +98,7 @@ public final class StatusReporter {
                 .setTerm(status.term())
                 .setAppliedIndex(status.appliedIndex())
                 .setLatencyMicros(latencyProbe.getLatencyMicros())
+                .setSlowestPeerMicros(latencyProbe.getSlowestPeerMicros())
                 .setProcessId(processId)
                 .addAllUnavailableCopies(
                     replicas.listUnavailableReplicas().stream()

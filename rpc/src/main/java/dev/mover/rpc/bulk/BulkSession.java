@@ -126,6 +126,12 @@ public final class BulkSession {
     }
   }
 
+  /** A remainder would take a further system call, and wake the receiver again. */
+  private static int alignToWrites(int frameBytes) {
+    int writeBytes = TlsRecords.MAX_WRITE_PLAINTEXT_BYTES;
+    return frameBytes < writeBytes ? frameBytes : frameBytes - frameBytes % writeBytes;
+  }
+
   /** One call in progress. */
   public final class Call {
     private final BulkConnection upgraded;
@@ -199,7 +205,7 @@ public final class BulkSession {
     private void sendBody(ByteBuffer body, long priority) throws IOException {
       BackgroundScheduler scheduler = BackgroundScheduler.PROCESS;
       for (int offset = 0; offset < body.limit(); ) {
-        int length = Math.min(scheduler.getUplinkQuantumBytes(), body.limit() - offset);
+        int length = Math.min(alignToWrites(scheduler.getUplinkQuantumBytes()), body.limit() - offset);
         scheduler.awaitUplink(length, priority);
         checkNotCancelled();
         upgraded.sendFrame(FrameType.DATA, callId, body.slice(offset, length));

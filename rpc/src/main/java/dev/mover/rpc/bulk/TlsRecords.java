@@ -1,5 +1,6 @@
 package dev.mover.rpc.bulk;
 
+import dev.mover.rpc.connection.FrameFormat;
 import com.google.common.hash.Hashing;
 import dev.mover.runtime.tls.CertificateAuthority;
 import io.netty.buffer.ByteBufAllocator;
@@ -44,6 +45,10 @@ final class TlsRecords implements ByteTransport {
 
   /** A record's plaintext, header and authentication tag. */
   private static final int MAX_RECORD_BYTES = RECORD_BYTES + 256;
+
+  /** The whole records that one write to a server's socket holds. */
+  static final int MAX_WRITE_PLAINTEXT_BYTES =
+      FrameFormat.BULK_BUFFER_BYTES / MAX_RECORD_BYTES * RECORD_BYTES;
 
   private final SocketBuffers socket;
   private final SSLEngine engine;

@@ -34,7 +34,8 @@ public final class PacedQueue extends AdmissionQueue {
     return limit;
   }
 
-  boolean isCapacityKnown() {
+  /** Returns whether the limit is near a capacity that a saturation has shown. */
+  public boolean isCapacityKnown() {
     return isCapacityKnown;
   }
 

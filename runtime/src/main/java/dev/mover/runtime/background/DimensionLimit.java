@@ -24,6 +24,11 @@ final class DimensionLimit {
   /** A limit below this part of a recent throughput follows a collapse, which may end soon. */
   private static final double COLLAPSED_FRACTION = 0.1;
 
+  /** So does one that is this factor below that throughput, and within it of the minimum. */
+  private static final double LOW_LIMIT_FACTOR = 4;
+
+  private static final double MAX_DECAY_SECONDS = 120;
+
   /**
    * The use during one interval.
    *
@@ -117,7 +122,7 @@ final class DimensionLimit {
     measuredSeconds += seconds;
     recentMaxThroughput =
         Math.max(
-            sustainedThroughput, recentMaxThroughput * Math.exp(-seconds / PEAK_DECAY_SECONDS));
+            sustainedThroughput, recentMaxThroughput * Math.exp(-seconds / MAX_DECAY_SECONDS));
   }
 
   void beginProbe() {
@@ -191,7 +196,8 @@ final class DimensionLimit {
   }
 
   private boolean isCollapsed() {
-    return limit < COLLAPSED_FRACTION * recentMaxThroughput;
+    return limit < COLLAPSED_FRACTION * recentMaxThroughput
+        || limit < Math.min(LOW_LIMIT_FACTOR * minCapacity, recentMaxThroughput / LOW_LIMIT_FACTOR);
   }
 
   private double getMeasuredThroughput() {

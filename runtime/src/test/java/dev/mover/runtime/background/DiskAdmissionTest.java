@@ -213,17 +213,17 @@ class DiskAdmissionTest {
     assertThat(result.utilization()).isGreaterThan(0.8);
   }
 
-  /** The writes of other nodes on a shared device leave its reads this little. */
+  /** A shared device may deliver this little while other nodes or tenants saturate it. */
   @ParameterizedTest
-  @CsvSource({"6, 3", "6, 8", "12, 3", "12, 8", "25, 3", "25, 8"})
-  void limitRecoversSoonAfterABriefCollapse(int collapsedMibPerSecond, int collapseSeconds) {
-    SimulatedResource disk = new SimulatedResource(Model.SERIAL, 1000 * MIB, 16_000);
+  @CsvSource({"1000, 6, 3", "1000, 12, 8", "1000, 25, 8", "200, 6, 3", "200, 9, 30", "200, 25, 8", "200, 25, 20"})
+  void limitRecoversSoonAfterACollapse(int mibPerSecond, int collapsedMibPerSecond, int collapseSeconds) {
+    SimulatedResource disk = new SimulatedResource(Model.SERIAL, mibPerSecond * MIB, 16_000);
     new Node(disk);
     disk.runFor(10);
     disk.bytesPerSecond = collapsedMibPerSecond * MIB;
     disk.runFor(collapseSeconds);
 
-    disk.bytesPerSecond = 1000 * MIB;
+    disk.bytesPerSecond = mibPerSecond * MIB;
     disk.runFor(4);
 
     assertThat(disk.runFor(0.5).utilization()).isGreaterThan(0.5);

@@ -355,7 +355,11 @@ final class DrainDestinations {
 
   private static long findMaxLatencyMicros(NamespaceStatus status) {
     return status.getReportsList().stream()
-        .mapToLong(report -> Math.max(report.getLeadership().getLatencyMicros(), report.getLeadership().getSlowestPeerMicros()))
+        .mapToLong(
+            report ->
+                Math.max(
+                    report.getLeadership().getLatencyMicros(),
+                    report.getLeadership().getSlowestPeerMicros()))
         .max()
         .orElse(0);
   }

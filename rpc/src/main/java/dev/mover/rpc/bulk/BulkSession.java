@@ -205,7 +205,8 @@ public final class BulkSession {
     private void sendBody(ByteBuffer body, long priority) throws IOException {
       BackgroundScheduler scheduler = BackgroundScheduler.PROCESS;
       for (int offset = 0; offset < body.limit(); ) {
-        int length = Math.min(alignToWrites(scheduler.getUplinkQuantumBytes()), body.limit() - offset);
+        int length =
+            Math.min(alignToWrites(scheduler.getUplinkQuantumBytes()), body.limit() - offset);
         scheduler.awaitUplink(length, priority);
         checkNotCancelled();
         upgraded.sendFrame(FrameType.DATA, callId, body.slice(offset, length));

@@ -1,7 +1,7 @@
 package dev.mover.rpc.bulk;
 
-import dev.mover.rpc.connection.FrameFormat;
 import com.google.common.hash.Hashing;
+import dev.mover.rpc.connection.FrameFormat;
 import dev.mover.runtime.tls.CertificateAuthority;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;

@@ -121,8 +121,7 @@ final class DimensionLimit {
     measuredUsage += throughput * seconds;
     measuredSeconds += seconds;
     recentMaxThroughput =
-        Math.max(
-            sustainedThroughput, recentMaxThroughput * Math.exp(-seconds / MAX_DECAY_SECONDS));
+        Math.max(sustainedThroughput, recentMaxThroughput * Math.exp(-seconds / MAX_DECAY_SECONDS));
   }
 
   void beginProbe() {

@@ -24,11 +24,6 @@ public final class LinkDelay implements DelaySignal {
 
   private static final double MAX_PROCESSOR_DELAY_SECONDS = 0.04;
 
-  /** After this many round trips in a row without a queue, most probes are left out. */
-  private static final int MIN_PROMPT_SAMPLE_COUNT = 25;
-
-  private static final int PROMPT_PROBE_PERIOD = 4;
-
   private final DoubleSupplier runQueueSeconds;
   private final long[] samplesNanos = new long[SAMPLE_COUNT];
   private int newestIndex;
@@ -37,7 +32,6 @@ public final class LinkDelay implements DelaySignal {
   private long jitterNanos;
 
   private long previousQueueNanos;
-  private long promptSampleCount;
   private boolean hasSample;
   private boolean hasOverdueProbes;
 
@@ -54,12 +48,6 @@ public final class LinkDelay implements DelaySignal {
     newestIndex = (newestIndex + 1) % SAMPLE_COUNT;
     samplesNanos[newestIndex] = delayNanos;
     hasSample = true;
-    promptSampleCount = hasQueue() ? 0 : promptSampleCount + 1;
-  }
-
-  /** Returns the number of probe intervals until the next probe, which costs both ends CPU time. */
-  public synchronized int getProbePeriod(boolean isNearCapacity) {
-    return isNearCapacity || promptSampleCount < MIN_PROMPT_SAMPLE_COUNT ? 1 : PROMPT_PROBE_PERIOD;
   }
 
   /** Takes the fact that every probe is unanswered. */

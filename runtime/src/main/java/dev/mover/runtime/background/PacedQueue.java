@@ -34,8 +34,7 @@ public final class PacedQueue extends AdmissionQueue {
     return limit;
   }
 
-  /** Returns whether the limit is near a capacity that a saturation has shown. */
-  public boolean isCapacityKnown() {
+  boolean isCapacityKnown() {
     return isCapacityKnown;
   }
 

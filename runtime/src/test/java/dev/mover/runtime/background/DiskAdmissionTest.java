@@ -3,7 +3,6 @@ package dev.mover.runtime.background;
 import static dev.mover.runtime.background.SimulatedResource.STEP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import dev.mover.runtime.background.SimulatedResource.Model;
 import dev.mover.runtime.background.SimulatedResource.Result;
 import java.util.ArrayDeque;
@@ -13,6 +12,7 @@ import java.util.Queue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Nodes with unlimited background work share a simulated device with its clients. */
@@ -215,8 +215,17 @@ class DiskAdmissionTest {
 
   /** A shared device may deliver this little while other nodes or tenants saturate it. */
   @ParameterizedTest
-  @CsvSource({"1000, 6, 3", "1000, 12, 8", "1000, 25, 8", "200, 6, 3", "200, 9, 30", "200, 25, 8", "200, 25, 20"})
-  void limitRecoversSoonAfterACollapse(int mibPerSecond, int collapsedMibPerSecond, int collapseSeconds) {
+  @CsvSource({
+    "1000, 6, 3",
+    "1000, 12, 8",
+    "1000, 25, 8",
+    "200, 6, 3",
+    "200, 9, 30",
+    "200, 25, 8",
+    "200, 25, 20"
+  })
+  void limitRecoversSoonAfterACollapse(
+      int mibPerSecond, int collapsedMibPerSecond, int collapseSeconds) {
     SimulatedResource disk = new SimulatedResource(Model.SERIAL, mibPerSecond * MIB, 16_000);
     new Node(disk);
     disk.runFor(10);

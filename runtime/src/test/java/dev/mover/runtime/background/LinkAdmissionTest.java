@@ -51,7 +51,7 @@ class LinkAdmissionTest {
         link.submitRequest(quantumBytes, _ -> {});
       }
       isWaiting = queuedBytes > 0;
-      if (link.nowNanos % (PROBE_INTERVAL_NANOS * delay.getProbePeriod(controller.isCapacityKnown())) != 0) {
+      if (link.nowNanos % PROBE_INTERVAL_NANOS != 0) {
         return;
       }
       if (probeCount == MAX_PROBE_COUNT) {

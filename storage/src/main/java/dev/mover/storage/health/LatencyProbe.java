@@ -72,7 +72,8 @@ final class LatencyProbe {
                     long roundTripNanos = System.nanoTime() - startNanos;
                     int count = answerCount.incrementAndGet();
                     if (count == 1) {
-                      commits.addSample(roundTripNanos + BackgroundScheduler.PROCESS.getSyncDurationNanos());
+                      commits.addSample(
+                          roundTripNanos + BackgroundScheduler.PROCESS.getSyncDurationNanos());
                     }
                     if (count == peers.size()) {
                       slowestPeers.addSample(roundTripNanos);

@@ -1,6 +1,5 @@
 package dev.mover.storage.transfer;
 
-import java.util.function.Supplier;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
@@ -90,19 +89,19 @@ public final class DelayProbes {
         startTask(
             "uplink-probe",
             scheduler.getUplink(),
-            () -> UPLINK_INTERVAL.multipliedBy(scheduler.getLinkDelay().getProbePeriod(scheduler.getUplink().isCapacityKnown())),
+            UPLINK_INTERVAL,
             scheduler.getLinkDelay()::hasQueue,
             this::probeUplink),
         startTask(
             "read-probe",
             scheduler.getDiskReads(),
-            () -> READ_INTERVAL,
+            READ_INTERVAL,
             () -> false,
             () -> scheduler.probeReads(disk::measureRead)),
         startTask(
             "write-probe",
             scheduler.getDiskWrites(),
-            () -> WRITE_INTERVAL,
+            WRITE_INTERVAL,
             // Writeback reaches the device long after its admission.
             () -> true,
             () -> scheduler.probeWrites(WRITE_INTERVAL, disk::measureSync)));
@@ -112,7 +111,7 @@ public final class DelayProbes {
   private static PeriodicTask startTask(
       String name,
       PacedQueue queue,
-      Supplier<Duration> interval,
+      Duration interval,
       BooleanSupplier mayHaveQueue,
       PeriodicTask.Action probe) {
     PeriodicTask task =
@@ -124,7 +123,7 @@ public final class DelayProbes {
 
   /** Uses a platform thread: a stalled disk would block the carrier of a virtual one. */
   private static void probeWhileActive(
-      PacedQueue queue, Supplier<Duration> interval, BooleanSupplier mayHaveQueue, PeriodicTask.Action probe)
+      PacedQueue queue, Duration interval, BooleanSupplier mayHaveQueue, PeriodicTask.Action probe)
       throws Exception {
     if (!queue.isActive()) {
       return;
@@ -140,7 +139,7 @@ public final class DelayProbes {
                   probeNanos = System.nanoTime();
                   probe.run();
                 }
-                Uninterruptibles.sleepUninterruptibly(interval.get());
+                Uninterruptibles.sleepUninterruptibly(interval);
               }
               return queue;
             });

@@ -55,6 +55,11 @@ final class DrainQueue {
     return sizeBytes < MOVE_COST_BYTES;
   }
 
+  /** Returns whether a resource is small, but too large for a run. */
+  static boolean isSmallSingle(long sizeBytes) {
+    return sizeBytes > MAX_RUN_RESOURCE_BYTES && isSmall(sizeBytes);
+  }
+
   void add(Candidate candidate) {
     if (candidatesById.putIfAbsent(candidate.resourceId(), candidate) == null) {
       selectSet(candidate).add(candidate);
@@ -82,6 +87,10 @@ final class DrainQueue {
 
   int getSmallCount() {
     return runCandidates.size() + otherSmallCandidates.size();
+  }
+
+  boolean hasRunMember() {
+    return !runCandidates.isEmpty();
   }
 
   long getQueuedBytes() {

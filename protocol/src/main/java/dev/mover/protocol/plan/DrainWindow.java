@@ -47,7 +47,11 @@ final class DrainWindow {
 
   private record Round(int size, long medianNanos) {}
 
-  private final List<Long> durationsNanos = new ArrayList<>();
+  private final List<Long> runDurationsNanos = new ArrayList<>();
+
+  /** These moves also wait for their pieces, so they count only in a round without a run. */
+  private final List<Long> otherDurationsNanos = new ArrayList<>();
+
   private long baseNanos = Long.MAX_VALUE;
   private long minBaseNanos = MIN_BASE_DURATION.toNanos();
   private @Nullable Round firstSlowRound;
@@ -88,20 +92,25 @@ final class DrainWindow {
    * it is used.
    */
   void recordMove(long sizeBytes, Duration duration, int concurrentCount) {
-    if (DrainQueue.isSmall(sizeBytes)) {
-      durationsNanos.add(duration.toNanos());
+    if (sizeBytes <= DrainQueue.MAX_RUN_RESOURCE_BYTES) {
+      runDurationsNanos.add(duration.toNanos());
+    } else if (DrainQueue.isSmall(sizeBytes)) {
+      otherDurationsNanos.add(duration.toNanos());
     }
     maxConcurrentCount = Math.max(maxConcurrentCount, concurrentCount);
     if (++roundMoveCount < Math.max(Math.min(getSize(), MIN_SIZE), maxConcurrentCount)) {
       return;
     }
     size = Math.max(INITIAL_SIZE, computeNextSize(Math.min(getSize(), maxConcurrentCount)));
-    durationsNanos.clear();
+    runDurationsNanos.clear();
+    otherDurationsNanos.clear();
     roundMoveCount = 0;
     maxConcurrentCount = 0;
   }
 
   private int computeNextSize(int usedSize) {
+    List<Long> durationsNanos =
+        runDurationsNanos.isEmpty() ? otherDurationsNanos : runDurationsNanos;
     if (durationsNanos.isEmpty()) {
       return (int) (MAX_FACTOR * usedSize);
     }

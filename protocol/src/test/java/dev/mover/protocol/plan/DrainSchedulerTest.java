@@ -274,6 +274,29 @@ final class DrainSchedulerTest {
   }
 
   @Test
+  void smallResourcesThatFitNoRunGetAQuarterOfTheWindow() {
+    setConcurrency(256);
+    setCandidates(
+        LongStream.concat(LongStream.range(1, 200), LongStream.range(MIB - 200, MIB)).toArray());
+
+    assertThat(beginMoves(DESTINATION))
+        .hasSize(DrainWindow.MIN_SIZE)
+        .filteredOn(move -> move.getSizeBytes() > DrainQueue.MAX_RUN_RESOURCE_BYTES)
+        .hasSize(DrainWindow.MIN_SIZE / 4);
+  }
+
+  @Test
+  void mediumMovesThatFillTheWindowLeaveHalfOfItToLaterRuns() {
+    setConcurrency(256);
+    setCandidates(LongStream.range(MIB, MIB + 200).toArray());
+    assertThat(beginMoves(DESTINATION)).hasSize(DrainWindow.MIN_SIZE);
+
+    setCandidates(LongStream.range(1, 200).toArray());
+
+    assertThat(beginMoves(DESTINATION)).hasSize(DrainWindow.MIN_SIZE / 2);
+  }
+
+  @Test
   void windowGrowsAlthoughLongerRunsTakeLonger() {
     setConcurrency(2_048);
     setCandidates(LongStream.range(1, 30_000).toArray());

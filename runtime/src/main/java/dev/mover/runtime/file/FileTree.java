@@ -1,17 +1,11 @@
 package dev.mover.runtime.file;
 
-import com.google.common.io.MoreFiles;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 
 /**
  * Everything below a directory, from one traversal that follows no symbolic link.
@@ -46,13 +40,16 @@ public record FileTree(Path directory, List<Entry> entries) {
    */
   public static FileTree read(Path directory) throws IOException {
     List<Entry> entries = new ArrayList<>();
-    Entry root =
-        findEntry(directory, Path.of(""))
-            .orElseThrow(() -> new NoSuchFileException(directory.toString()));
-    if (root.isDirectory()) {
-      addEntries(directory, root.path(), entries);
-    } else {
-      entries.add(root);
+    try (DirectoryReader reader = new DirectoryReader()) {
+      Entry root =
+          reader
+              .findEntry(directory, Path.of(""))
+              .orElseThrow(() -> new NoSuchFileException(directory.toString()));
+      if (root.isDirectory()) {
+        addEntries(reader, directory, root.path(), entries);
+      } else {
+        entries.add(root);
+      }
     }
     return new FileTree(directory, List.copyOf(entries));
   }
@@ -68,50 +65,28 @@ public record FileTree(Path directory, List<Entry> entries) {
 
   /** Returns whether the file has been neither replaced nor written. A new link changes nothing. */
   boolean isUnchanged(Entry entry) throws IOException {
-    return findEntry(directory, entry.path())
-        .filter(
-            current ->
-                current.inode() == entry.inode()
-                    && current.modificationTime().equals(entry.modificationTime()))
-        .isPresent();
-  }
-
-  /** Returns empty if {@code directory} has nothing at the relative {@code path}. */
-  private static Optional<Entry> findEntry(Path directory, Path path) throws IOException {
-    Map<String, Object> attributes;
-    try {
-      attributes =
-          Files.readAttributes(
-              directory.resolve(path),
-              "unix:mode,ino,size,lastModifiedTime,ctime",
-              LinkOption.NOFOLLOW_LINKS);
-    } catch (NoSuchFileException e) {
-      return Optional.empty();
+    try (DirectoryReader reader = new DirectoryReader()) {
+      return reader
+          .findEntry(directory, entry.path())
+          .filter(
+              current ->
+                  current.inode() == entry.inode()
+                      && current.modificationTime().equals(entry.modificationTime()))
+          .isPresent();
     }
-    return Optional.of(
-        new Entry(
-            path,
-            (int) Objects.requireNonNull(attributes.get("mode")),
-            (long) Objects.requireNonNull(attributes.get("ino")),
-            (long) Objects.requireNonNull(attributes.get("size")),
-            (FileTime) Objects.requireNonNull(attributes.get("lastModifiedTime")),
-            (FileTime) Objects.requireNonNull(attributes.get("ctime"))));
   }
 
-  private static void addEntries(Path directory, Path parent, List<Entry> entries)
-      throws IOException {
-    for (Path child : MoreFiles.listFiles(directory.resolve(parent)).stream().sorted().toList()) {
-      Entry entry = findEntry(directory, parent.resolve(child.getFileName())).orElse(null);
-      if (entry != null) {
-        if (entry.isDirectory()) {
-          try {
-            addEntries(directory, entry.path(), entries);
-          } catch (NoSuchFileException e) {
-            continue;
-          }
+  private static void addEntries(
+      DirectoryReader reader, Path directory, Path parent, List<Entry> entries) throws IOException {
+    for (Entry entry : reader.listEntries(directory, parent)) {
+      if (entry.isDirectory()) {
+        try {
+          addEntries(reader, directory, entry.path(), entries);
+        } catch (NoSuchFileException e) {
+          continue;
         }
-        entries.add(entry);
       }
+      entries.add(entry);
     }
   }
 }

@@ -28,6 +28,8 @@ public final class SystemCalls {
   public static final int O_RDWR = 2;
   public static final int O_CREAT = 0x40;
   public static final int O_DIRECT = IS_ARM ? 0x10000 : 0x4000;
+  static final int O_DIRECTORY = IS_ARM ? 0x4000 : 0x10000;
+  static final int O_NOFOLLOW = IS_ARM ? 0x8000 : 0x20000;
   public static final int SEEK_END = 2;
   public static final int SEEK_DATA = 3;
   public static final int SEEK_HOLE = 4;
@@ -52,14 +54,17 @@ public final class SystemCalls {
   // The C library has no functions for these calls before glibc 2.41; see sched_setattr(2).
   private static final long SYS_SCHED_SETATTR = IS_ARM ? 274 : 314;
   private static final long SYS_SCHED_GETATTR = IS_ARM ? 275 : 315;
+  private static final long SYS_GETDENTS64 = IS_ARM ? 61 : 217;
   private static final long SCHED_ATTR_BYTES = 48;
   private static final long SCHED_NICE_OFFSET = 16;
   private static final long SCHED_RUNTIME_OFFSET = 24;
 
   // See statx(2), whose structure is the same on every architecture.
-  private static final int AT_FDCWD = -100;
+  static final int AT_FDCWD = -100;
+  private static final int AT_SYMLINK_NOFOLLOW = 0x100;
+  private static final int STATX_BASIC_STATS = 0x7ff;
   private static final int STATX_BLOCKS = 0x400;
-  private static final long STATX_BYTES = 256;
+  static final long STATX_BYTES = 256;
   private static final long STATX_BLOCKS_OFFSET = 48;
   private static final long STATX_BLOCK_BYTES = 512;
 
@@ -273,6 +278,20 @@ public final class SystemCalls {
     }
   }
 
+  /** Fills {@code status} like {@code lstat}, for a {@code name} relative to {@code descriptor}. */
+  static long readLinkStatus(int descriptor, MemorySegment name, MemorySegment status) {
+    return invokeFunction(
+        state ->
+            (int)
+                STATX.invokeExact(
+                    state, descriptor, name, AT_SYMLINK_NOFOLLOW, STATX_BASIC_STATS, status));
+  }
+
+  /** Returns the length of the next entries that it has put in {@code buffer}, or 0 at the end. */
+  static long readDirectory(int descriptor, MemorySegment buffer) {
+    return invokeSyscall(SYS_GETDENTS64, descriptor, buffer, buffer.byteSize());
+  }
+
   static int statvfs(Path path, MemorySegment result) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment name = encodePath(path, arena);
@@ -293,7 +312,7 @@ public final class SystemCalls {
   }
 
   /** A path's string loses bytes that are invalid in the locale. Its URI percent-encodes them. */
-  private static MemorySegment encodePath(Path path, Arena arena) {
+  static MemorySegment encodePath(Path path, Arena arena) {
     String name = path.toString();
     if (!CharMatcher.ascii().matchesAllOf(name) || name.indexOf('?') >= 0) {
       // The slash that ends a directory's URI would resolve a symbolic link.

@@ -48,6 +48,11 @@ class FetchTest extends RepositoryFixture {
     compareClones("--depth 2 --branch v1", "origin main:fetched");
   }
 
+  @Test
+  void deepeningOneBranchMovesTheBoundaryOfAllOthers() throws IOException {
+    compareClones("--depth 1 --no-single-branch", "--deepen 2 origin main");
+  }
+
   /** The merge becomes shallow, which hides its recent parent from the clone. */
   @Test
   void boundaryAtMergeNamesOnlyCommitsThatAreSent() throws IOException {

@@ -53,9 +53,9 @@ record ShallowUpdate(List<Node> shallow, List<Node> unshallow) {
     if (!request.hasOption("deepen-relative")) {
       return limitByDepth(request, wants, request.depth, graph);
     }
-    Set<Node> currentBoundary = graph.collectReachable(wants, _ -> true, request.clientShallows);
-    currentBoundary.removeIf(commit -> !request.clientShallows.contains(commit));
-    return limitByDepth(request, currentBoundary, request.depth + 1, graph);
+    // As in git, this also moves the boundary of branches that the wants do not reach.
+    return limitByDepth(
+        request, graph.findCommits(request.clientShallows), request.depth + 1, graph);
   }
 
   /** Git sends these lines without a line feed, and libgit2 accepts no other form. */

@@ -73,7 +73,12 @@ public final class RepositoryReader {
   /** Answers an advertisement {@code request} of {@link GitRequests}. */
   void sendAdvertisement(ResourceRoute repository, RequestBody request, Client client)
       throws IOException {
-    sendResponse(repository, request, UploadPackRequests.Kind.REF_LISTING, client);
+    sendResponse(
+        repository,
+        request,
+        /* checkpointRequest= */ null,
+        UploadPackRequests.Kind.REF_LISTING,
+        client);
   }
 
   /** Answers one stateless upload-pack request, which is the content of {@code body}. */
@@ -82,7 +87,13 @@ public final class RepositoryReader {
     RequestBody request =
         GitRequests.encodeUploadPack(protocolVersion, client.claims().isAdmin(), body);
     if (body.getSizeBytes() <= MAX_RESUMABLE_REQUEST_BYTES) {
-      sendResponse(repository, request, UploadPackRequests.classify(body.openForParsing()), client);
+      UploadPackRequests.Kind kind = UploadPackRequests.classify(body.openForParsing());
+      RequestBody checkpointRequest =
+          kind == UploadPackRequests.Kind.REF_LISTING
+              ? null
+              : GitRequests.encodeUploadPackWithCheckpoints(
+                  protocolVersion, client.claims().isAdmin(), body);
+      sendResponse(repository, request, checkpointRequest, kind, client);
       return;
     }
     try (InputStream response =
@@ -93,8 +104,13 @@ public final class RepositoryReader {
     }
   }
 
+  /** {@code checkpointRequest} equals {@code request}, but accepts a pack with checkpoints. */
   private void sendResponse(
-      ResourceRoute repository, RequestBody request, UploadPackRequests.Kind kind, Client client)
+      ResourceRoute repository,
+      RequestBody request,
+      @Nullable RequestBody checkpointRequest,
+      UploadPackRequests.Kind kind,
+      Client client)
       throws IOException {
     Router firstRouter = router.withDeadline(client.holdDeadline());
     AdmittedRead admitted = firstRouter.admitRead(repository, GitRequests.encodeGetHead());
@@ -105,6 +121,8 @@ public final class RepositoryReader {
             kind == UploadPackRequests.Kind.REF_LISTING,
             /* largeRequest= */ null);
     ReadGrant grant = admitted.findGrant().orElse(null);
+    GrowingPack.Storage storage = body -> router.readRepository(repository, body);
+    ResumableRead.Source source = () -> storage.openResponse(request);
     int abandonedCount = 0;
     for (; grant != null && abandonedCount < MAX_ABANDONED_COUNT; abandonedCount++) {
       try (ResponseCache.Lease lease =
@@ -119,32 +137,42 @@ public final class RepositoryReader {
                   grant.getVersion())) {
         if (lease.isProducer()) {
           read.shareAs(lease.getResponse());
-          readFromStorage(
-              repository, request, admitted, abandonedCount == 0 ? firstRouter : router, read);
+          if (checkpointRequest == null || abandonedCount > 0) {
+            try (InputStream response =
+                openResponse(admitted, abandonedCount == 0 ? firstRouter : router, request)) {
+              read.sendResponse(response, source);
+            }
+            return;
+          }
+          try (InputStream response = openResponse(admitted, firstRouter, checkpointRequest)) {
+            read.sendResponseWithCheckpoints(
+                response,
+                source,
+                announcement ->
+                    spools.tryCreateGrowingPack(repository, client.claims(), announcement),
+                storage);
+          }
           return;
         }
         if (read.awaitSharedResponse(lease.getResponse())) {
           countRead(Origin.CACHE);
-          read.sendSharedResponse(lease.getResponse());
-          return;
+          if (read.trySendSharedResponse(lease.getResponse(), storage)) {
+            return;
+          }
         }
       }
     }
-    readFromStorage(
-        repository, request, admitted, abandonedCount == 0 ? firstRouter : router, read);
+    try (InputStream response =
+        openResponse(admitted, abandonedCount == 0 ? firstRouter : router, request)) {
+      read.sendResponse(response, source);
+    }
   }
 
-  private void readFromStorage(
-      ResourceRoute repository,
-      RequestBody request,
-      AdmittedRead admitted,
-      Router firstRouter,
-      ResumableRead read)
+  private InputStream openResponse(AdmittedRead admitted, Router firstRouter, RequestBody request)
       throws IOException {
-    try (InputStream response = admitted.openResponse(firstRouter, request)) {
-      countRead(admitted.isServedByFollower() ? Origin.FOLLOWER : Origin.LEADER);
-      read.sendResponse(response, () -> router.readRepository(repository, request));
-    }
+    InputStream response = admitted.openResponse(firstRouter, request);
+    countRead(admitted.isServedByFollower() ? Origin.FOLLOWER : Origin.LEADER);
+    return response;
   }
 
   private ResumableRead createRead(

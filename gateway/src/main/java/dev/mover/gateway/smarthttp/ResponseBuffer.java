@@ -24,6 +24,9 @@ final class ResponseBuffer implements Closeable {
    */
   private static final int BATCH_BLOCK_COUNT = 15;
 
+  static final int BLOCK_BYTES = 64 << 10;
+  static final int BATCH_BYTES = BATCH_BLOCK_COUNT * BLOCK_BYTES;
+
   /** The memory and the disk space of one buffer. */
   interface Space {
     /** Sets the size of the reservation, if that needs no wait. Shrinking always succeeds. */

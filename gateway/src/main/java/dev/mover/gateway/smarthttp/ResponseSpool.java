@@ -16,13 +16,13 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 final class ResponseSpool extends BulkOutputStream {
-  private static final int ERROR_BAND = 3;
+  static final int ERROR_BAND = 3;
 
   /** Longer lines could wait for this client, and with them the requests that share the pack. */
   private static final int MAX_SHARED_LINES_BYTES = 32 << 10;
 
   /** About 4 KiB, because clients commonly set git's http.lowSpeedLimit to 1,000 bytes/s. */
-  private static final byte[] KEEPALIVES =
+  static final byte[] KEEPALIVES =
       ByteString.copyFrom(Collections.nCopies(800, ResponseProgress.KEEPALIVE)).toByteArray();
 
   private enum State {

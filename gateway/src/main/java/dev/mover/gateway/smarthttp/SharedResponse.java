@@ -1,8 +1,10 @@
 package dev.mover.gateway.smarthttp;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.mover.runtime.BulkOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A response that one request receives from storage, and that equal requests send too. It is in
- * progress, and then either complete or abandoned. Thread-safe.
+ * progress, and then complete, abandoned, or continued by a {@link GrowingPack}. Thread-safe.
  */
 final class SharedResponse {
   /** Storage sends a keepalive every 2 s, so only the producer's client can cause this stall. */
@@ -25,6 +27,7 @@ final class SharedResponse {
   private volatile long progressNanos = System.nanoTime();
   private volatile @Nullable ByteString lines;
   private volatile @Nullable ResponseBuffer content;
+  private volatile @Nullable GrowingPack pack;
   private volatile boolean isRetainable = true;
 
   /** Sets the lines before the pack, which precede the content. */
@@ -45,16 +48,33 @@ final class SharedResponse {
     if (end.getCount() == 0) {
       return false;
     }
-    int linesBytes = Objects.requireNonNullElse(lines, ByteString.EMPTY).size();
-    isRetainable = newContent.tryReserveRemainder(OVERHEAD_BYTES + linesBytes);
+    isRetainable = newContent.tryReserveRemainder(getOverheadBytes());
     content = newContent;
     end.countDown();
     return true;
   }
 
-  /** Has no effect on a complete response. */
+  /** Takes ownership of {@code newPack}, unless the response is abandoned. */
+  boolean tryContinueWith(GrowingPack newPack) {
+    boolean isReserved = newPack.getSpace().tryReserveMemory(getOverheadBytes());
+    synchronized (this) {
+      if (end.getCount() == 0) {
+        return false;
+      }
+      isRetainable = isReserved;
+      pack = newPack;
+      end.countDown();
+      return true;
+    }
+  }
+
+  @Nullable GrowingPack getPack() {
+    return pack;
+  }
+
+  /** Has an effect only on a response in progress. */
   synchronized void abandon() {
-    if (content == null) {
+    if (!hasContent()) {
       isRetainable = false;
       end.countDown();
     }
@@ -64,9 +84,15 @@ final class SharedResponse {
     return content != null;
   }
 
+  /** Returns whether {@link #writeContent} may be called. */
+  boolean hasContent() {
+    return content != null || pack != null;
+  }
+
   /** Returns whether later requests may use the response. */
   boolean isRetainable() {
-    return isRetainable;
+    GrowingPack current = pack;
+    return isRetainable && (current == null || current.isRetainable());
   }
 
   long getSizeBytes() {
@@ -76,7 +102,9 @@ final class SharedResponse {
 
   long getDiskBytes() {
     ResponseBuffer current = content;
-    return current == null ? 0 : current.getDiskBytes();
+    GrowingPack currentPack = pack;
+    return (current == null ? 0 : current.getDiskBytes())
+        + (currentPack == null ? 0 : currentPack.getDiskBytes());
   }
 
   /** Returns false if the response is still in progress after {@code timeout}. */
@@ -87,8 +115,9 @@ final class SharedResponse {
     return Uninterruptibles.awaitUninterruptibly(end, timeout);
   }
 
-  /** Sends what follows the lines of a complete response. */
-  void writeContent(OutputStream client) throws IOException {
+  /** Sends what follows the lines. Returns false if that is a pack that was then abandoned. */
+  @CanIgnoreReturnValue
+  boolean writeContent(OutputStream client) throws IOException {
     var output =
         new BulkOutputStream() {
           boolean isWriting;
@@ -101,7 +130,12 @@ final class SharedResponse {
           }
         };
     try {
+      GrowingPack currentPack = pack;
+      if (currentPack != null) {
+        return currentPack.writeTo(output);
+      }
       Objects.requireNonNull(content).writeTo(output);
+      return true;
     } catch (IOException e) {
       if (!output.isWriting) {
         isRetainable = false; // The spool file is damaged.
@@ -112,9 +146,13 @@ final class SharedResponse {
 
   /** Releases the content. No request uses the response any longer. */
   void closeContent() throws IOException {
-    ResponseBuffer current = content;
+    Closeable current = content != null ? content : pack;
     if (current != null) {
       current.close();
     }
+  }
+
+  private int getOverheadBytes() {
+    return OVERHEAD_BYTES + Objects.requireNonNullElse(lines, ByteString.EMPTY).size();
   }
 }

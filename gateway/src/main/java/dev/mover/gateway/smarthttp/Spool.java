@@ -18,6 +18,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -122,6 +123,23 @@ class Spool implements ResourceAccess.RequestBody, Closeable {
   }
 
   /**
+   * Sends a range of what {@link #tryAppend} has stored. Like {@link #openAppended}, it may run
+   * beside further appends if the range is within whole blocks of 64 KiB.
+   */
+  void writeRange(long startOffset, long endOffset, OutputStream output, byte[] buffer)
+      throws IOException {
+    if (startOffset < endOffset) {
+      writeRange(
+          Objects.requireNonNull(tail), startOffset, endOffset - startOffset, output, buffer);
+    }
+  }
+
+  /** Opens what {@link #tryAppend} has stored as a buffered stream, which need not be closed. */
+  InputStream openAppended(long offset) {
+    return new BufferedInputStream(Objects.requireNonNull(tail).openStream(offset), BUFFER_BYTES);
+  }
+
+  /**
    * Appends {@code length} bytes without growing, by moving as many of the oldest to {@code
    * output}. The content is from {@link #tryAppend}. After a write error, all content moves to
    * {@code output}, and so do later bytes.
@@ -200,9 +218,18 @@ class Spool implements ResourceAccess.RequestBody, Closeable {
   private static void writeRange(
       SpoolFile file, long offset, long length, OutputStream output, int bufferBytes)
       throws IOException {
-    byte[] buffer = new byte[(int) Math.min(length, bufferBytes)];
+    writeRange(file, offset, length, output, new byte[(int) Math.min(length, bufferBytes)]);
+  }
+
+  private static void writeRange(
+      SpoolFile file, long offset, long length, OutputStream output, byte[] buffer)
+      throws IOException {
     InputStream content = ByteStreams.limit(file.openStream(offset), length);
-    for (int byteCount; (byteCount = content.read(buffer)) > 0; ) {
+    // The file verifies whole blocks, so a first read that ends with one avoids reading any twice.
+    int readBytes =
+        buffer.length - (buffer.length > BUFFER_BYTES ? (int) (offset % BUFFER_BYTES) : 0);
+    for (int byteCount; (byteCount = content.read(buffer, 0, readBytes)) > 0; ) {
+      readBytes = buffer.length;
       for (int start = 0; start < byteCount; start += MAX_WRITE_BYTES) {
         output.write(buffer, start, Math.min(byteCount - start, MAX_WRITE_BYTES));
       }

@@ -4,6 +4,7 @@ import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Ticker;
 import dev.mover.gateway.auth.Claims;
 import dev.mover.gateway.auth.SharedLimit;
+import dev.mover.git.proto.PackAnnouncement;
 import dev.mover.protocol.ResourceRoute;
 import dev.mover.runtime.memory.MemoryAccount;
 import dev.mover.runtime.memory.MemoryBudget;
@@ -14,6 +15,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -26,7 +28,6 @@ import org.slf4j.LoggerFactory;
 public final class SpoolFactory implements UploadSpool {
   private static final Logger logger = LoggerFactory.getLogger(SpoolFactory.class);
   private static final String OPTIONAL_OWNER = "optional";
-  private static final int RESPONSE_BLOCK_BYTES = 64 << 10;
 
   /** A larger response is on the disk. */
   private static final int MAX_RESPONSE_MEMORY_BYTES = 16 << 20;
@@ -71,9 +72,20 @@ public final class SpoolFactory implements UploadSpool {
       ResourceRoute repository, Claims claims, boolean isRefListing, OutputStream client) {
     return new ResponseSpool(
         client,
-        () -> new ResponseBuffer(new ResponseSpace(repository, claims), RESPONSE_BLOCK_BYTES),
+        () -> new ResponseBuffer(new ResponseSpace(repository, claims), ResponseBuffer.BLOCK_BYTES),
         isRefListing,
         KEEPALIVE_INTERVAL);
+  }
+
+  /** Returns empty if the limit or the free space already excludes the announced size. */
+  Optional<GrowingPack> tryCreateGrowingPack(
+      ResourceRoute repository, Claims claims, PackAnnouncement announcement) {
+    long sizeBytes = announcement.getStoredBytes();
+    return isWithinOptionalLimit(sizeBytes) && freeDiskForResponses(getMinFreeBytes() + sizeBytes)
+        ? Optional.of(
+            new GrowingPack(
+                announcement, () -> new ResponseSpace(repository, claims), KEEPALIVE_INTERVAL))
+        : Optional.empty();
   }
 
   ResponseCache getResponseCache() {

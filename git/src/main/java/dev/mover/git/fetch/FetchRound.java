@@ -44,6 +44,7 @@ final class FetchRound {
   private final boolean sideband;
   private final Keepalive keepalive;
   private final WorkingMemory requestMemory;
+  private final boolean acceptsCheckpoints;
   private boolean isInPackSection;
   private ByteString pendingSections = ByteString.EMPTY;
 
@@ -54,7 +55,8 @@ final class FetchRound {
       ReachabilitySource reachability,
       PacketOutput output,
       PeerContinuation peers,
-      WorkingMemory requestMemory) {
+      WorkingMemory requestMemory,
+      boolean acceptsCheckpoints) {
     this.request = request;
     this.state = state;
     this.reader = reader;
@@ -62,6 +64,7 @@ final class FetchRound {
     this.output = output;
     this.peers = peers;
     this.requestMemory = requestMemory;
+    this.acceptsCheckpoints = acceptsCheckpoints;
     sideband = request.hasOption("side-band-64k") || request.hasOption("side-band");
     keepalive = new Keepalive(output, sideband);
   }
@@ -165,6 +168,11 @@ final class FetchRound {
     var writer = response.createWriter(content, offsetDeltas);
     reader.setResponseWaitListener(keepalive::sendIfDue);
     int objectCount = content.plan().getObjectCount();
+    if (acceptsCheckpoints
+        && request.hasOption("side-band-64k")
+        && CheckpointWriter.isApplicable(content, requestMemory.getAccount())) {
+      new CheckpointWriter(output.drainBuffer()).announcePack(content.plan(), writer, offsetDeltas);
+    }
     if (sideband && !request.hasOption("no-progress")) {
       String message = "Enumerating objects: " + objectCount + ", done.\n";
       output.writeBandMessage(PacketOutput.PROGRESS_BAND, message);

@@ -63,6 +63,7 @@ final class ObjectSelection {
   private final TreeWalker selectionWalker;
   private final ByteCursor indexCursor = new ByteCursor();
   private int markCount;
+  private boolean hasFollowingTags;
   private @Nullable ReachabilityLookup index;
   private int clientGeneration;
 
@@ -84,7 +85,7 @@ final class ObjectSelection {
 
   PackResponse.Content createContent() throws IOException {
     if (!isThin) {
-      return new PackResponse.Content(selection.createPlan(), _ -> false, 0);
+      return new PackResponse.Content(selection.createPlan(), _ -> false, 0, hasFollowingTags);
     }
     // The predicate must not retain this selection, and several responses may share it.
     ObjectIdTable<Mark> marks = clientObjects;
@@ -95,8 +96,8 @@ final class ObjectSelection {
         id ->
             marks.contains(id)
                 || (lookup != null && lookup.isReachable(id, generation, new ByteCursor())),
-        (long) markCount * BYTES_PER_MARK
-            + (lookup == null ? 0 : lookup.getIndex().getHeapBytes()));
+        (long) markCount * BYTES_PER_MARK + (lookup == null ? 0 : lookup.getIndex().getHeapBytes()),
+        hasFollowingTags);
   }
 
   /** Adds an object that the client names, with any tags that lead to it, unless it is a commit. */
@@ -228,6 +229,7 @@ final class ObjectSelection {
             && selection.containsObject(target)
             && !selection.containsObject(range.getRef(index).getId())) {
           addTagChain(range.getRef(index).getId());
+          hasFollowingTags = true;
         }
       }
     }

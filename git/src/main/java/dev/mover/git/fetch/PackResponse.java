@@ -32,8 +32,13 @@ final class PackResponse implements AutoCloseable {
    *
    * @param receiverHas selects the bases that a thin pack may omit
    * @param predicateBytes the heap that {@code receiverHas} retains
+   * @param hasFollowingTags whether include-tag has added an object
    */
-  record Content(PackPlan plan, PackWriter.ReceiverObjects receiverHas, long predicateBytes) {}
+  record Content(
+      PackPlan plan,
+      PackWriter.ReceiverObjects receiverHas,
+      long predicateBytes,
+      boolean hasFollowingTags) {}
 
   private final ObjectReader reader;
   private final MemoryAccount account;

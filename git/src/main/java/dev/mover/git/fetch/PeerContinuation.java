@@ -2,10 +2,13 @@ package dev.mover.git.fetch;
 
 import com.google.protobuf.ByteString;
 import dev.mover.git.pack.ObjectReader;
+import dev.mover.git.pack.WorkingMemory;
 import dev.mover.git.pack.write.PackPlan;
 import dev.mover.git.pack.write.PackSelection;
 import dev.mover.git.pack.write.PackWriter;
 import dev.mover.git.proto.ReadHeader;
+import dev.mover.git.wire.GitRequests;
+import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.ReadFallback;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -44,7 +47,7 @@ final class PeerContinuation {
         fallback.readFromPeer(damage, encodeEntryRequest(ids, offsetDeltas), output);
   }
 
-  /** Answers the request of a peer's {@link #createEntryFallback}. */
+  /** Answers the request of a gateway, or of a peer's {@link #createEntryFallback}. */
   void serveEntries(
       boolean offsetDeltas, RequestLines request, ObjectReader reader, OutputStream response)
       throws IOException {
@@ -52,11 +55,12 @@ final class PeerContinuation {
     PackPlan plan =
         reader.runRestartable(
             () -> {
-              PackSelection selection = new PackSelection(reader);
-              for (int offset = 0; offset < rawIds.length; offset += Constants.OBJECT_ID_LENGTH) {
-                selection.addObject(ObjectId.fromRaw(rawIds, offset));
+              try {
+                return planEntries(rawIds, reader);
+              } catch (WorkingMemory.ShortageException e) {
+                response.flush(); // The request must not count as unanswered while it waits.
+                throw e;
               }
-              return selection.createPlan();
             });
     reader.beginResponse();
     PackWriter writer = new PackWriter(reader, plan, offsetDeltas, _ -> false);
@@ -65,17 +69,31 @@ final class PeerContinuation {
     output.flush();
   }
 
+  private static PackPlan planEntries(byte[] rawIds, ObjectReader reader) throws IOException {
+    PackSelection selection = new PackSelection(reader);
+    for (int offset = 0; offset < rawIds.length; offset += Constants.OBJECT_ID_LENGTH) {
+      ObjectId id = ObjectId.fromRaw(rawIds, offset);
+      if (reader.findObject(id) == null) {
+        // With intact indexes, a prune has dropped it, which is no damage of this replica.
+        reader.verifyIndexes();
+        throw new InvalidRequestException("object " + id.name() + " is not stored");
+      }
+      selection.addObject(id);
+    }
+    return selection.createPlan();
+  }
+
   private static ByteString encodeEntryRequest(List<? extends ObjectId> ids, boolean offsetDeltas)
       throws IOException {
     ByteString.Output body = ByteString.newOutput();
-    ReadHeader.newBuilder()
-        .setOperation(ReadHeader.Operation.SEND_PACK_ENTRIES)
-        .setOffsetDeltas(offsetDeltas)
-        .build()
-        .writeDelimitedTo(body);
-    for (ObjectId id : ids) {
-      id.copyRawTo(body);
-    }
+    GitRequests.encodePackEntries(
+            offsetDeltas,
+            output -> {
+              for (ObjectId id : ids) {
+                id.copyRawTo(output);
+              }
+            })
+        .writeTo(body);
     return body.toByteString();
   }
 }

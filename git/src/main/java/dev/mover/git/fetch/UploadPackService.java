@@ -37,6 +37,8 @@ public final class UploadPackService {
   /** Loses the hidden refs once the request's header is read. */
   private RefState state;
 
+  private boolean acceptsCheckpoints;
+
   private final ObjectReader reader;
   private final ReachabilitySource reachability;
   private final LfsCatalog lfsCatalog;
@@ -77,6 +79,7 @@ public final class UploadPackService {
     InputStream input = new BufferedInputStream(request, 1024);
     ReadHeader header = GitRequests.parseHeader(input, ReadHeader.parser());
     state = state.selectVisible(header.getShowsHiddenRefs());
+    acceptsCheckpoints = header.getAcceptsCheckpoints();
     boolean version2 = header.getProtocolVersion() == 2;
     PacketOutput output = new PacketOutput(response, requestMemory);
     RefAdvertiser advertiser = new RefAdvertiser(state, reader::peelTags, output);
@@ -167,6 +170,7 @@ public final class UploadPackService {
   }
 
   private FetchRound createRound(FetchRequest request, PacketOutput output) {
-    return new FetchRound(request, state, reader, reachability, output, peers, requestMemory);
+    return new FetchRound(
+        request, state, reader, reachability, output, peers, requestMemory, acceptsCheckpoints);
   }
 }

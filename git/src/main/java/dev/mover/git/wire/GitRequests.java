@@ -93,6 +93,27 @@ public final class GitRequests {
             .build());
   }
 
+  /** Like {@link #encodeUploadPack}, but the response may have {@link PackCheckpoints}. */
+  public static RequestBody encodeUploadPackWithCheckpoints(
+      int protocolVersion, boolean showsHiddenRefs, RequestBody clientRequest) {
+    return prependHeader(
+        ReadHeader.newBuilder()
+            .setOperation(ReadHeader.Operation.UPLOAD_PACK)
+            .setProtocolVersion(protocolVersion)
+            .setShowsHiddenRefs(showsHiddenRefs)
+            .setAcceptsCheckpoints(true),
+        clientRequest);
+  }
+
+  /** Returns a read whose response is the pack entries of {@code rawIds}, without any framing. */
+  public static RequestBody encodePackEntries(boolean offsetDeltas, RequestBody rawIds) {
+    return prependHeader(
+        ReadHeader.newBuilder()
+            .setOperation(ReadHeader.Operation.SEND_PACK_ENTRIES)
+            .setOffsetDeltas(offsetDeltas),
+        rawIds);
+  }
+
   /** Returns a read whose response is HEAD's target, such as "refs/heads/main". */
   public static RequestBody encodeGetHead() {
     return createHeader(ReadHeader.Operation.GET_HEAD, 0, /* showsHiddenRefs= */ false)::writeTo;
@@ -209,6 +230,14 @@ public final class GitRequests {
       }
       throw new InvalidRequestException("request header is malformed", e);
     }
+  }
+
+  private static RequestBody prependHeader(ReadHeader.Builder header, RequestBody content) {
+    ByteString encodedHeader = encodeDelimited(header.build());
+    return output -> {
+      encodedHeader.writeTo(output);
+      content.writeTo(output);
+    };
   }
 
   private static ByteString createHeader(

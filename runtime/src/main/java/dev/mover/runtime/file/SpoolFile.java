@@ -31,7 +31,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A private file that is unlinked when it is opened. Each call runs on {@link WorkerThreads}, so a
- * slow disk occupies no carrier of a virtual thread. Not thread-safe.
+ * slow disk occupies no carrier of a virtual thread. Not thread-safe, except that whole blocks of
+ * 64 KiB may be read while one thread appends after them.
  *
  * <p>The file is never synced, so a failed writeback is not reported, and the evicted pages can
  * read back as zeros. Each block is therefore verified against a checksum in memory before it is
@@ -49,8 +50,8 @@ public class SpoolFile implements Closeable {
 
   private final Path path;
   private final FileChannel channel;
-  private int[] blockChecksums = new int[0];
-  private long sizeBytes;
+  private volatile int[] blockChecksums = new int[0];
+  private volatile long sizeBytes;
 
   /** The content, by block index, of blocks that a failed write may have changed in part. */
   private final Map<Integer, byte[]> retainedBlocks = new HashMap<>();
@@ -154,10 +155,12 @@ public class SpoolFile implements Closeable {
       throw e;
     }
     retainedBlocks.replace(blockIndex, merged);
-    blockChecksums = Ints.ensureCapacity(blockChecksums, blockIndex + 1, blockIndex);
-    blockChecksums[blockIndex] =
+    int[] checksums = Ints.ensureCapacity(blockChecksums, blockIndex + 1, blockIndex);
+    checksums[blockIndex] =
         computeChecksum(oldBlock.length > 0 ? ByteBuffer.wrap(merged) : content.flip());
-    sizeBytes = Math.max(sizeBytes, position + byteCount);
+    blockChecksums = checksums;
+    long oldSizeBytes = sizeBytes;
+    sizeBytes = Math.max(oldSizeBytes, position + byteCount);
   }
 
   private void readWithinBlock(ByteBuffer target, long position) throws IOException {

@@ -36,6 +36,7 @@ public final class PackWriter {
   public static final int PARALLEL_HASHING_BYTES = 2 * TrailerOutput.PARALLEL_BLOCK_BYTES;
 
   private static final int NO_ENTRY = -1;
+  private static final int CHECKPOINT_INTERVAL_BYTES = 4 << 20;
   private static final int MAX_CACHED_OBJECT_BYTES = 1 << 20;
 
   /** One response adds at most this much to the cache. */
@@ -62,6 +63,13 @@ public final class PackWriter {
     boolean containsObject(ObjectId id) throws IOException;
   }
 
+  /** Is called between two entries, after the output was flushed. */
+  @FunctionalInterface
+  public interface CheckpointListener {
+    /** {@code writtenEntries} has indexes in the plan, and is valid only during the call. */
+    void recordCheckpoint(BitSet writtenEntries) throws IOException;
+  }
+
   /** A merge, which may choose any occurrence of an object and needs an index of its output. */
   interface Indexer {
     @Nullable ObjectLocation findChosenEntry(ObjectId id);
@@ -84,6 +92,7 @@ public final class PackWriter {
   private final long @Nullable [] offsets;
 
   private @Nullable Indexer indexer;
+  private @Nullable CheckpointListener checkpointListener;
   private long cachedBytes;
   private boolean hashesInParallel;
 
@@ -110,6 +119,17 @@ public final class PackWriter {
     hashesInParallel = true;
   }
 
+  public void setCheckpointListener(CheckpointListener listener) {
+    checkpointListener = listener;
+  }
+
+  /** Writes the raw ids of all objects, in the order of the plan. */
+  public void writeIds(OutputStream output) throws IOException {
+    for (int index = 0; index < plan.getObjectCount(); index++) {
+      readId(plan.getPack(index), plan.getRank(index)).copyRawTo(output);
+    }
+  }
+
   void setIndexer(Indexer indexer) {
     this.indexer = indexer;
   }
@@ -129,8 +149,17 @@ public final class PackWriter {
       if (indexer == null) {
         encoder.disableChecksums();
       }
+      long checkpointPosition = CHECKPOINT_INTERVAL_BYTES;
       for (int index = 0; index < plan.getObjectCount(); index++) {
-        int unwrittenBase = writtenEntries.get(index) ? NO_ENTRY : tryWriteEntry(index, encoder);
+        if (writtenEntries.get(index)) {
+          continue;
+        }
+        if (checkpointListener != null && encoder.getPosition() >= checkpointPosition) {
+          output.flush();
+          checkpointListener.recordCheckpoint(writtenEntries);
+          checkpointPosition = encoder.getPosition() + CHECKPOINT_INTERVAL_BYTES;
+        }
+        int unwrittenBase = tryWriteEntry(index, encoder);
         if (unwrittenBase != NO_ENTRY) {
           writeChain(new ArrayDeque<>(List.of(unwrittenBase, index)), encoder);
         }

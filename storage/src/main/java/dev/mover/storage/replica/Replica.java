@@ -68,6 +68,7 @@ public final class Replica {
   private volatile @Nullable ReplicaFault unrepairedFault;
   private volatile long lastUseNanos;
   private volatile long lastChangeNanos;
+  private volatile long measuredHeapBytes;
 
   Replica(ReplicaContext context, CopyRecord record) {
     storeLock = new ReplicaLock(record.getId());
@@ -375,9 +376,13 @@ public final class Replica {
   }
 
   /** Returns the heap of the open store, or 0. */
-  long getHeapBytes() {
+  void measureHeap() {
     CopyStore store = files.findOpenStore();
-    return store == null ? 0 : store.getHeapBytes();
+    measuredHeapBytes = store == null ? 0 : store.getHeapBytes();
+  }
+
+  long getMeasuredHeapBytes() {
+    return measuredHeapBytes;
   }
 
   void recordUse() {

@@ -1,5 +1,6 @@
 package dev.mover.storage.replica;
 
+import java.util.function.Predicate;
 import com.google.common.annotations.VisibleForTesting;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
@@ -54,6 +55,8 @@ public final class ReplicaMaintenance {
   private final Semaphore compactionPermits = new Semaphore(COMPACTION_CONCURRENCY);
   private final Set<Replica> compactingReplicas = ConcurrentHashMap.newKeySet();
   private final Map<Replica, Long> compactedVersions = new WeakHashMap<>();
+  private final RecentUseFilter heapFilter = new RecentUseFilter();
+  private final RecentUseFilter compactionFilter = new RecentUseFilter();
 
   public ReplicaMaintenance(ReplicaSet replicas, int maxOpenReplicas, MemoryBudget budget) {
     this.heapUsage = new MeasuredUsage(budget, MemoryPool.OPEN_REPLICAS);
@@ -70,24 +73,16 @@ public final class ReplicaMaintenance {
     }
     flushOldCopies();
     long nowNanos = System.nanoTime();
-    List<Replica> dirtyReplicas =
-        replicas.getOpenReplicas().stream()
-            .filter(
-                replica ->
-                    replica.getFlushedVersion() < replica.getRecord().getVersion()
-                        && replica.getFault().isEmpty()
-                        && !isLeftToSweep(replica))
-            .toList();
-    List<Replica> idleReplicas =
-        dirtyReplicas.stream()
-            .filter(replica -> nowNanos - replica.getLastChangeNanos() > FLUSH_DELAY_NANOS)
-            .toList();
-    if (dirtyReplicas.size() - idleReplicas.size() > MAX_EARLY_FLUSH_COUNT) {
+    List<Replica> openReplicas = replicas.getOpenReplicas();
+    Predicate<Replica> isIdle =
+        replica -> nowNanos - replica.getLastChangeNanos() > FLUSH_DELAY_NANOS;
+    if (openReplicas.stream().filter(isIdle.negate()).filter(this::awaitsFlush).count()
+        > MAX_EARLY_FLUSH_COUNT) {
       // Replicas become dirty faster than this flushes them, so it would only cost I/O.
       return;
     }
     ParallelTasks.runAll(
-        idleReplicas.stream().limit(MAX_EARLY_FLUSH_COUNT).toList(),
+        openReplicas.stream().filter(isIdle).filter(this::awaitsFlush).limit(MAX_EARLY_FLUSH_COUNT).toList(),
         COMPACTION_CONCURRENCY,
         replica -> {
           try {
@@ -98,6 +93,12 @@ public final class ReplicaMaintenance {
         });
   }
 
+  private boolean awaitsFlush(Replica replica) {
+    return replica.getFlushedVersion() < replica.getRecord().getVersion()
+        && replica.getFault().isEmpty()
+        && !isLeftToSweep(replica);
+  }
+
   /**
    * Closes the stores that are idle, and the least recently used ones past either limit. A store
    * that buffers unflushed changes is left to the next checkpoint, whose flushes share their syncs,
@@ -105,12 +106,16 @@ public final class ReplicaMaintenance {
    */
   public void closeIdleReplicas() throws IOException {
     long nowNanos = System.nanoTime();
+    List<Replica> openReplicas = replicas.getOpenReplicas();
+    openReplicas.stream()
+        .filter(heapFilter.beginRun(openReplicas.size()))
+        .forEach(Replica::measureHeap);
     List<Usage> usages =
-        replicas.getOpenReplicas().stream()
+        openReplicas.stream()
             .map(
                 replica ->
                     new Usage(
-                        replica, nowNanos - replica.getLastUseNanos(), replica.getHeapBytes()))
+                        replica, nowNanos - replica.getLastUseNanos(), replica.getMeasuredHeapBytes()))
             .sorted(Comparator.comparingLong(Usage::idleNanos))
             .toList();
     long maxBytes = heapUsage.getLimitBytes();
@@ -143,7 +148,9 @@ public final class ReplicaMaintenance {
 
   /** Lets each current replica that was flushed since its last compaction compact its files. */
   public void compactReplicas() {
-    for (Replica replica : replicas.getOpenReplicas()) {
+    List<Replica> openReplicas = replicas.getOpenReplicas();
+    for (Replica replica :
+        openReplicas.stream().filter(compactionFilter.beginRun(openReplicas.size())).toList()) {
       long version = replica.getFlushedVersion();
       // A move opens its source only to copy it, unless clients also write to it.
       boolean isOnlyCopied = replica.isMovingOut() && replica.getLastChangeNanos() == 0;

@@ -93,6 +93,31 @@ final class ReplicaMaintenanceTest {
     assertThat(opened.getFirst().getFlushedVersion()).isEqualTo(1);
   }
 
+  @Test
+  void manyOpenReplicasAreMeasuredAfterAUseAndInEveryTenthRun() throws IOException {
+    MemoryBudget budget = new MemoryBudget(1 << 30);
+    FakeResourceStore format = new FakeResourceStore();
+    format.kind = ResourceKind.REPOSITORY;
+    format.heapBytes = 1;
+    ReplicaSet replicas = TestReplicas.createReplicaSet(directory, format);
+    List<Replica> opened = new ArrayList<>();
+    for (int epoch = 1; epoch <= 1_500; epoch++) {
+      opened.add(openReplica(replicas, epoch, /* isDirty= */ false));
+    }
+    ReplicaMaintenance maintenance = new ReplicaMaintenance(replicas, 2_000, budget);
+    maintenance.closeIdleReplicas();
+    format.heapBytes = 2;
+    opened.getFirst().acquireHandle().close();
+
+    for (int run = 1; run < 10; run++) {
+      maintenance.closeIdleReplicas();
+      assertThat(budget.getUsedBytes(MemoryPool.OPEN_REPLICAS)).isEqualTo(1_501);
+    }
+    maintenance.closeIdleReplicas();
+
+    assertThat(budget.getUsedBytes(MemoryPool.OPEN_REPLICAS)).isEqualTo(3_000);
+  }
+
   private static Replica openReplica(ReplicaSet replicas, int epoch, boolean isDirty)
       throws IOException {
     CopyRecord record =

@@ -1,6 +1,5 @@
 package dev.mover.gateway.routing;
 
-import java.time.Duration;
 import com.google.common.collect.Comparators;
 import dev.mover.gateway.routing.AttemptSender.Answer;
 import dev.mover.gateway.routing.AttemptSender.Attempt;
@@ -24,6 +23,7 @@ import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.storage.spi.AccessException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;

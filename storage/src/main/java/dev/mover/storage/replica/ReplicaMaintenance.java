@@ -1,6 +1,5 @@
 package dev.mover.storage.replica;
 
-import java.util.function.Predicate;
 import com.google.common.annotations.VisibleForTesting;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
@@ -26,6 +25,7 @@ import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -82,7 +82,11 @@ public final class ReplicaMaintenance {
       return;
     }
     ParallelTasks.runAll(
-        openReplicas.stream().filter(isIdle).filter(this::awaitsFlush).limit(MAX_EARLY_FLUSH_COUNT).toList(),
+        openReplicas.stream()
+            .filter(isIdle)
+            .filter(this::awaitsFlush)
+            .limit(MAX_EARLY_FLUSH_COUNT)
+            .toList(),
         COMPACTION_CONCURRENCY,
         replica -> {
           try {
@@ -115,7 +119,9 @@ public final class ReplicaMaintenance {
             .map(
                 replica ->
                     new Usage(
-                        replica, nowNanos - replica.getLastUseNanos(), replica.getMeasuredHeapBytes()))
+                        replica,
+                        nowNanos - replica.getLastUseNanos(),
+                        replica.getMeasuredHeapBytes()))
             .sorted(Comparator.comparingLong(Usage::idleNanos))
             .toList();
     long maxBytes = heapUsage.getLimitBytes();

@@ -1,6 +1,5 @@
 package dev.mover.directory;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import dev.mover.protocol.BackupReport;
 import dev.mover.protocol.BackupStatus;
@@ -11,7 +10,6 @@ import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.SshKey;
 import dev.mover.protocol.StorageReport;
 import dev.mover.protocol.TokenRevocation;
-import dev.mover.protocol.directory.DirectoryCommands;
 import dev.mover.protocol.directory.DirectoryStateMachine;
 import dev.mover.protocol.namespace.BackupState;
 import dev.mover.rpc.RpcException;
@@ -146,12 +144,10 @@ final class BackupReplicator {
   }
 
   static void mergeSshKeys(LocalDirectory directory, Collection<SshKey> keys) throws IOException {
-    for (List<SshKey> batch : Iterables.partition(keys, DirectoryCommands.MAX_BATCH_SIZE / 10)) {
-      directory.executeAll(
-          batch.stream()
-              .map(key -> DirectoryCommand.newBuilder().setMergeSshKey(key).build())
-              .toList());
-    }
+    directory.executeAll(
+        keys.stream()
+            .map(key -> DirectoryCommand.newBuilder().setMergeSshKey(key).build())
+            .toList());
   }
 
   BackupReport describeBackups() throws IOException {
@@ -166,13 +162,12 @@ final class BackupReplicator {
       BackupReport.Namespace.Builder entry =
           report.addNamespacesBuilder().setName(namespace.getRecord().getName());
       findStatus(namespace)
-          .ifPresent(
-              status ->
-                  entry
-                      .setStatus(status)
-                      .setCurrent(
-                          isCurrent(status, configuration, current)
-                              && status.getSshKeyChecksum() == sshKeyChecksum));
+          .ifPresent(status ->
+              entry
+                  .setStatus(status)
+                  .setCurrent(
+                      isCurrent(status, configuration, current)
+                          && status.getSshKeyChecksum() == sshKeyChecksum));
     }
     return report.build();
   }

@@ -1,5 +1,7 @@
 package dev.mover.directory;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.mover.protocol.DirectoryBackup;
 import dev.mover.protocol.DirectoryBackup.Configuration;
 import dev.mover.protocol.DirectoryConfiguration;
@@ -14,16 +16,15 @@ import dev.mover.protocol.StorageReport;
 import dev.mover.protocol.directory.Namespaces;
 import dev.mover.protocol.namespace.BackupState;
 import dev.mover.protocol.namespace.SshKeySet;
+import dev.mover.protocol.plan.ReconciliationPlanner;
 import dev.mover.rpc.service.NamespaceClient;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.config.NodeRole;
 import dev.mover.runtime.failure.Failpoints;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -31,7 +32,6 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.stream.Collectors;
 
 /**
  * The union of the namespaces' backups of the directory. Heartbeats lead to the first namespaces,
@@ -65,16 +65,11 @@ final class BackupSurvey {
 
   /** Returns the namespaces in use that do not answer, or cannot apply Supersede. */
   Set<String> listUnusableNamespaces() {
-    return namespaces.values().stream()
-        .filter(Namespaces::isInUse)
-        .map(NamespaceRecord::getName)
-        .filter(
-            name ->
-                responses
-                        .getOrDefault(name, ReadBackupResponse.getDefaultInstance())
-                        .getFeatureLevel()
-                    < FeatureLevel.RELEASE_0_4)
-        .collect(Collectors.toCollection(TreeSet::new));
+    Set<String> names = new TreeSet<>(Sets.filter(namespaces.keySet(), this::isInUse));
+    names.removeIf(name ->
+        responses.containsKey(name)
+            && responses.get(name).getFeatureLevel() >= FeatureLevel.RELEASE_0_4);
+    return names;
   }
 
   Configuration findLatestConfiguration() {
@@ -85,19 +80,12 @@ final class BackupSurvey {
 
   /** Returns the latest configuration, with the current members and the declared losses. */
   DirectoryConfiguration getConfiguration() {
-    return DirectoryConfiguration.newBuilder()
+    return latest.toBuilder()
+        .clearNamespaces()
         .addAllNamespaces(namespaces.values())
-        .setPlacementPolicy(latest.getPlacementPolicy())
-        .addAllGatewayIds(latest.getGatewayIdsList())
-        .addAllReleasedMoveIds(latest.getReleasedMoveIdsList())
-        .addAllCancelledMoveIds(latest.getCancelledMoveIdsList())
+        .clearDrains()
         .addAllDrains(
-            latest.getDrainsList().stream()
-                .filter(
-                    drain ->
-                        Namespaces.isInUse(
-                            Objects.requireNonNull(namespaces.get(drain.getNamespace()))))
-                .toList())
+            latest.getDrainsList().stream().filter(drain -> isInUse(drain.getNamespace())).toList())
         .build();
   }
 
@@ -113,8 +101,14 @@ final class BackupSurvey {
     return listConfigurations().stream().map(Configuration::getDirectoryId).distinct().toList();
   }
 
-  Collection<ReadBackupResponse> getResponses() {
-    return responses.values();
+  /** An epoch may exist only in a namespace that is left out, so the floor then has a margin. */
+  ReconciliationPlanner.Pass createPass() throws IOException {
+    Set<String> unreadNames = isRecovery ? listUnusableNamespaces() : Set.of();
+    boolean isIncomplete =
+        !unreadNames.isEmpty() || namespaces.values().stream().anyMatch(Namespaces::isBeingSettled);
+    long ownFloor = directory.readConfiguration().getEpochFloor();
+    long epochFloor = BackupState.computeEpochFloor(responses.values(), ownFloor, isIncomplete);
+    return new ReconciliationPlanner.Pass(epochFloor, isRecovery, unreadNames, latest);
   }
 
   private void readBackup(NamespaceRecord namespace) {
@@ -144,11 +138,10 @@ final class BackupSurvey {
     DirectoryConfiguration local =
         directory
             .store()
-            .read(
-                state ->
-                    isRecovery || state.isRebuilding()
-                        ? state.describeConfiguration()
-                        : DirectoryConfiguration.getDefaultInstance());
+            .read(state ->
+                isRecovery || state.isRebuilding()
+                    ? state.describeConfiguration()
+                    : DirectoryConfiguration.getDefaultInstance());
     namespaces.clear();
     latest.getNamespacesList().forEach(namespace -> namespaces.put(namespace.getName(), namespace));
     for (NamespaceRecord own : local.getNamespacesList()) {
@@ -221,12 +214,7 @@ final class BackupSurvey {
 
   /** Throws unless every namespace in use has answered. */
   void checkComplete() throws IOException {
-    List<String> problems = new ArrayList<>();
-    for (NamespaceRecord namespace : namespaces.values()) {
-      if (Namespaces.isInUse(namespace) && failures.containsKey(namespace.getName())) {
-        problems.add(failures.get(namespace.getName()));
-      }
-    }
+    Collection<String> problems = Maps.filterKeys(failures, this::isInUse).values();
     if (!problems.isEmpty()) {
       throw new IOException(
           String.join("; ", problems)
@@ -245,5 +233,9 @@ final class BackupSurvey {
         .map(response -> response.getBackup().getConfiguration())
         .filter(configuration -> !configuration.getDirectoryId().isEmpty())
         .toList();
+  }
+
+  private boolean isInUse(String name) {
+    return namespaces.containsKey(name) && Namespaces.isInUse(namespaces.get(name));
   }
 }

@@ -1,6 +1,6 @@
 package dev.mover.directory;
 
-import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import dev.mover.protocol.CopyLocation;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DirectoryBackup.Configuration;
@@ -14,7 +14,6 @@ import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.DrainRecord;
 import dev.mover.protocol.FeatureLevel;
-import dev.mover.protocol.ListCopiesResponse;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NamespaceRecord;
@@ -30,7 +29,6 @@ import dev.mover.protocol.directory.Moves;
 import dev.mover.protocol.directory.Namespaces;
 import dev.mover.protocol.directory.ResourceNames;
 import dev.mover.protocol.directory.Resources;
-import dev.mover.protocol.namespace.BackupState;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.plan.ReconciliationPlanner;
 import dev.mover.protocol.plan.Step;
@@ -44,7 +42,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,16 +52,16 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>Read every namespace's backup, and choose an epoch floor.
  *   <li>Record the floor here and then in every namespace, which fences the lost epochs.
- *   <li>Restore the revocations, the SSH keys, and the records that {@link ReconciliationPlanner}
+ *   <li>Merge the revocations, the SSH keys, and the records that {@link ReconciliationPlanner}
  *       derives.
- *   <li>Begin to serve. A rebuild first restores the drains.
+ *   <li>Begin to serve. A rebuild first recreates the drains.
  * </ol>
  *
  * <p>After an interruption the directory does not serve, and the next pass repeats every step.
  */
 final class DirectoryReconciler {
   private static final Logger LOG = LoggerFactory.getLogger(DirectoryReconciler.class);
-  private static final int MAX_BATCH_SIZE = 1_000;
+
   private static final int MAX_BATCH_BYTES = 1 << 20;
   private static final int NAMESPACE_CONCURRENCY = 16;
   private static final int PROGRESS_INTERVAL = 100_000;
@@ -77,35 +74,23 @@ final class DirectoryReconciler {
   private final RebuildReport.Builder report = RebuildReport.newBuilder();
   private final Map<String, NamespaceClient> namespaces = new HashMap<>();
   private final List<ReconcileResource> batch = new ArrayList<>();
-  private long batchBytes;
-  private String resourceCursor = "";
 
-  private DirectoryReconciler(
-      LocalDirectory directory, RebuildRequest request, BackupSurvey survey, boolean isRecovery)
+  /** A resource that cannot serve goes last, since a later one may have taken its name. */
+  private final List<ReconcileResource> deferred = new ArrayList<>();
+
+  private long batchBytes;
+
+  private DirectoryReconciler(LocalDirectory directory, RebuildRequest request, BackupSurvey survey)
       throws IOException {
     this.directory = directory;
     this.request = request;
     this.survey = survey;
     configuration = survey.getConfiguration();
-    Set<String> unreadNames = isRecovery ? survey.listUnusableNamespaces() : Set.of();
+    pass = survey.createPass();
     configuration.getNamespacesList().stream()
-        .filter(
-            namespace ->
-                Namespaces.isInUse(namespace) && !unreadNames.contains(namespace.getName()))
+        .filter(Namespaces::isInUse)
+        .filter(namespace -> !pass.unreadNamespaces().contains(namespace.getName()))
         .forEach(namespace -> namespaces.put(namespace.getName(), directory.connect(namespace)));
-    boolean isIncomplete =
-        !unreadNames.isEmpty()
-            || configuration.getNamespacesList().stream().anyMatch(Namespaces::isBeingSettled);
-    Configuration own = directory.readConfiguration();
-    long epochFloor =
-        isRecovery
-            ? BackupState.computeRecoveryFloor(
-                survey.getResponses(), own.getEpochFloor(), isIncomplete)
-            : Math.max(
-                own.getEpochFloor(),
-                BackupState.computeEpochFloor(survey.getResponses(), own.getDirectoryId())
-                    + (isIncomplete ? BackupState.LOST_EPOCH_MARGIN : 0));
-    pass = new ReconciliationPlanner.Pass(epochFloor, isRecovery, unreadNames);
   }
 
   /** Reports a refusal or an interruption in {@code failure}, so that no client retries it. */
@@ -116,8 +101,7 @@ final class DirectoryReconciler {
         survey.declareLost(name);
       }
       survey.checkComplete();
-      return new DirectoryReconciler(directory, request, survey, /* isRecovery= */ false)
-          .rebuildRecords();
+      return new DirectoryReconciler(directory, request, survey).rebuildRecords();
     } catch (IOException e) {
       LOG.warn("The rebuild has stopped: {}", e.getMessage());
       return RebuildReport.newBuilder().setFailure(String.valueOf(e.getMessage())).build();
@@ -136,7 +120,8 @@ final class DirectoryReconciler {
         Reconciliation.newBuilder().setHistoryId(directory.log().getHistory().getId());
     if (directory.store().read(DirectoryStateMachine::findReconciliation).isEmpty()) {
       // A copy that an earlier version has left unlisted may be older than the listed one by now.
-      recordPass(directory, record.setIsComplete(true));
+      directory.execute(
+          DirectoryCommand.newBuilder().setRecordReconciliation(record.setIsComplete(true)));
       return;
     }
     boolean isServing = !directory.awaitsReconciliation();
@@ -154,16 +139,9 @@ final class DirectoryReconciler {
       throw new IOException("the namespaces belong to directory " + ownerId);
     }
     if (!isServing || !survey.listUnusableNamespaces().containsAll(unreadNames)) {
-      new DirectoryReconciler(
-              directory, RebuildRequest.getDefaultInstance(), survey, /* isRecovery= */ true)
+      new DirectoryReconciler(directory, RebuildRequest.getDefaultInstance(), survey)
           .reconcileRecords(record);
     }
-  }
-
-  private static void recordPass(LocalDirectory directory, Reconciliation.Builder record)
-      throws IOException {
-    directory.executeAll(
-        List.of(DirectoryCommand.newBuilder().setRecordReconciliation(record).build()));
   }
 
   private void reconcileRecords(Reconciliation.Builder record) throws IOException {
@@ -173,10 +151,9 @@ final class DirectoryReconciler {
         .addAllNamespaces(configuration.getNamespacesList())
         .setPlacementPolicy(configuration.getPlacementPolicy())
         .addAllUnreadNamespaces(pass.unreadNamespaces());
-    recordPass(directory, record);
-    fenceLostEpochs();
-    reconcileResources();
-    recordPass(directory, record.setIsComplete(true));
+    runPass(
+        createCommand().setRecordReconciliation(record),
+        createCommand().setRecordReconciliation(record.setIsComplete(true)));
     LOG.warn("The directory serves, and has corrected {} resources", report.getResourceCount());
     if (!pass.unreadNamespaces().isEmpty()) {
       LOG.warn("{}", Namespaces.describeUnread(record.getUnreadNamespacesList()));
@@ -201,19 +178,18 @@ final class DirectoryReconciler {
             .setPlacementPolicy(configuration.getPlacementPolicy())
             .addAllPreviousDirectoryIds(survey.listDirectoryIds())
             .addAllNamespaces(configuration.getNamespacesList());
-    directory.executeAll(List.of(createCommand().setBeginRebuild(begin).build()));
-    fenceLostEpochs();
-    reconcileResources();
     FinishRebuild.Builder finish =
         FinishRebuild.newBuilder().addAllDrains(configuration.getDrainsList());
-    directory.executeAll(List.of(createCommand().setFinishRebuild(finish).build()));
+    runPass(createCommand().setBeginRebuild(begin), createCommand().setFinishRebuild(finish));
     return report.build();
   }
 
-  private void fenceLostEpochs() throws IOException {
-    for (String nodeId : configuration.getGatewayIdsList()) {
-      directory.executeAll(List.of(DirectoryCommands.createGatewayRegistration(nodeId)));
-    }
+  private void runPass(DirectoryCommand.Builder begin, DirectoryCommand.Builder finish)
+      throws IOException {
+    directory.execute(begin);
+    directory.executeAll(
+        Lists.transform(
+            configuration.getGatewayIdsList(), DirectoryCommands::createGatewayRegistration));
     // Log index 0 lets no delayed copy replace a configuration that follows the rebuild.
     Configuration fence =
         directory.readConfiguration().toBuilder()
@@ -228,70 +204,56 @@ final class DirectoryReconciler {
           namespace.storeRevocations(revokedTokenIds);
           namespace.storeConfiguration(fence);
         });
-    for (List<String> ids : Iterables.partition(revokedTokenIds, MAX_BATCH_SIZE)) {
-      directory.executeAll(ids.stream().map(BackupReplicator::createRevocation).toList());
-    }
+    directory.executeAll(Lists.transform(revokedTokenIds, BackupReplicator::createRevocation));
     BackupReplicator.mergeSshKeys(directory, survey.listSshKeys());
+    reconcileResources();
+    directory.execute(finish);
   }
 
-  /** A resource that cannot serve goes last, since a later one may have taken its name. */
+  /** Visits each resource that the directory or a namespace has, in the order of their ids. */
   private void reconcileResources() throws IOException {
-    List<ReconcileResource> deferred = new ArrayList<>();
-    CopyScanner scanner = new CopyScanner(namespaces.values(), _ -> listResourceIds());
-    for (Optional<ReconciliationPlanner> next = scanner.readResource(this::createPlanner);
-        next.isPresent();
-        next = scanner.readResource(this::createPlanner)) {
-      ReconciliationPlanner planner = next.get();
-      completeRecords(planner);
-      if (!pass.isRecovery() && planner.resolveErasedRoute(configuration.getNamespacesList())) {
-        completeRecords(planner);
-      }
-      ReconcileResource restore =
-          planner
-              .createCommand()
-              .map(command -> ReconciliationPlanner.applyOperatorRequests(command, configuration))
-              .orElse(null);
-      if (restore == null) {
-        continue;
-      }
-      if (planner.isUnavailable()) {
-        report.setUnavailableCount(report.getUnavailableCount() + 1);
-      }
-      if (planner.isUnavailable() || !Resources.isLive(restore.getResource())) {
-        deferred.add(restore);
-      } else {
-        addToBatch(restore);
+    CopyScanner scanner = new CopyScanner(namespaces.values());
+    DirectoryQuery.Builder query =
+        DirectoryQuery.newBuilder().setResourceSubset(DirectoryQuery.Subset.ALL);
+    for (boolean hasMore = pass.isRecovery(); hasMore; hasMore = !query.getCursor().isEmpty()) {
+      DirectoryPage page = directory.store().read(state -> state.query(query.build()));
+      query.setCursor(page.getNextCursor());
+      for (ResourceRecord listed : page.getResourcesList()) {
+        while (scanner.peekResourceId().orElse(listed.getId()).compareTo(listed.getId()) < 0) {
+          reconcileResource(scanner, ResourceRecord.getDefaultInstance());
+        }
+        reconcileResource(scanner, listed);
       }
     }
-    for (ReconcileResource restore : deferred) {
-      addToBatch(restore);
+    while (scanner.peekResourceId().isPresent()) {
+      reconcileResource(scanner, ResourceRecord.getDefaultInstance());
+    }
+    for (ReconcileResource command : deferred) {
+      addToBatch(command);
     }
     flushBatch();
   }
 
-  private ListCopiesResponse listResourceIds() throws IOException {
-    ListCopiesResponse.Builder ids = ListCopiesResponse.newBuilder();
-    if (pass.isRecovery()) {
-      DirectoryQuery.Builder query =
-          DirectoryQuery.newBuilder()
-              .setResourceSubset(DirectoryQuery.Subset.ALL)
-              .setCursor(resourceCursor);
-      DirectoryPage page = directory.store().read(state -> state.query(query.build()));
-      page.getResourcesList()
-          .forEach(resource -> ids.addRecordsBuilder().setId(Copies.createId(resource.getId(), 0)));
-      resourceCursor = page.getNextCursor();
-      ids.setHasMore(!resourceCursor.isEmpty());
+  private void reconcileResource(CopyScanner scanner, ResourceRecord listed) throws IOException {
+    String id = listed.getId().isEmpty() ? scanner.peekResourceId().orElseThrow() : listed.getId();
+    ReconciliationPlanner planner = new ReconciliationPlanner(id, listed, pass);
+    scanner.readCopies(id, planner);
+    completeRecords(planner);
+    if (!pass.isRecovery() && planner.resolveErasedRoute(configuration.getNamespacesList())) {
+      completeRecords(planner);
     }
-    return ids.build();
-  }
-
-  private ReconciliationPlanner createPlanner(String resourceId) throws IOException {
-    Optional<ResourceRecord> listed =
-        pass.isRecovery()
-            ? directory.store().read(state -> state.findResource(resourceId))
-            : Optional.empty();
-    return new ReconciliationPlanner(
-        resourceId, listed.orElse(ResourceRecord.getDefaultInstance()), pass);
+    ReconcileResource command = planner.createCommand().orElse(null);
+    if (command == null) {
+      return;
+    }
+    if (planner.isUnavailable()) {
+      report.setUnavailableCount(report.getUnavailableCount() + 1);
+    }
+    if (planner.isUnavailable() || !Resources.isLive(command.getResource())) {
+      deferred.add(command);
+    } else {
+      addToBatch(command);
+    }
   }
 
   private void completeRecords(ReconciliationPlanner planner) throws IOException {
@@ -312,10 +274,10 @@ final class DirectoryReconciler {
     return Objects.requireNonNull(namespace).executeCommand(((Step.Execute) step).command());
   }
 
-  private void addToBatch(ReconcileResource restore) throws IOException {
-    batch.add(restore);
-    batchBytes += restore.getSerializedSize();
-    if (batch.size() >= MAX_BATCH_SIZE || batchBytes >= MAX_BATCH_BYTES) {
+  private void addToBatch(ReconcileResource command) throws IOException {
+    batch.add(command);
+    batchBytes += command.getSerializedSize();
+    if (batch.size() >= LocalDirectory.MAX_BATCH_SIZE || batchBytes >= MAX_BATCH_BYTES) {
       flushBatch();
     }
   }
@@ -325,11 +287,10 @@ final class DirectoryReconciler {
     if (!request.getDryRun()) {
       List<DirectoryCommand> commands =
           batch.stream()
-              .map(
-                  restore ->
-                      createCommand()
-                          .setReconcileResource(restore.toBuilder().setWritesSubstitute(true))
-                          .build())
+              .map(command ->
+                  createCommand()
+                      .setReconcileResource(command.toBuilder().setWritesSubstitute(true))
+                      .build())
               .toList();
       resources =
           directory.executeAll(commands).stream().map(DirectoryResult::getResource).toList();
@@ -340,7 +301,7 @@ final class DirectoryReconciler {
         recordNewName(resource);
       }
     }
-    batch.forEach(restore -> countMoves(restore.getMovesList()));
+    batch.forEach(command -> countMoves(command.getMovesList()));
     batch.clear();
     batchBytes = 0;
   }

@@ -1,5 +1,6 @@
 package dev.mover.directory;
 
+import com.google.common.collect.Lists;
 import dev.mover.protocol.DirectoryBackup;
 import dev.mover.protocol.DirectoryBatch;
 import dev.mover.protocol.DirectoryCommand;
@@ -13,6 +14,7 @@ import dev.mover.replication.ReplicatedLog;
 import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.service.NamespaceClient;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 
 /** What the backup and the rebuild use of the member that runs them. It works while lost, too. */
@@ -23,6 +25,8 @@ record LocalDirectory(
     RpcClient client,
     BatchExecutor executor) {
 
+  static final int MAX_BATCH_SIZE = 1_000;
+
   @FunctionalInterface
   interface BatchExecutor {
     DirectoryResults executeBatch(DirectoryBatch batch) throws IOException;
@@ -30,16 +34,23 @@ record LocalDirectory(
 
   /** Throws if any command is rejected. */
   List<DirectoryResult> executeAll(List<DirectoryCommand> commands) throws IOException {
-    List<DirectoryResult> results =
-        executor
-            .executeBatch(DirectoryBatch.newBuilder().addAllCommands(commands).build())
-            .getResultsList();
+    List<DirectoryResult> results = new ArrayList<>();
+    for (List<DirectoryCommand> batch : Lists.partition(commands, MAX_BATCH_SIZE)) {
+      results.addAll(
+          executor
+              .executeBatch(DirectoryBatch.newBuilder().addAllCommands(batch).build())
+              .getResultsList());
+    }
     for (DirectoryResult result : results) {
       if (!result.getRejection().isEmpty()) {
         throw new IOException(result.getRejection());
       }
     }
     return results;
+  }
+
+  void execute(DirectoryCommand.Builder command) throws IOException {
+    executeAll(List.of(command.build()));
   }
 
   /** Returns whether this member leads a directory that has its state. */
@@ -69,14 +80,13 @@ record LocalDirectory(
   /** The log index is read first, so that it never claims a later content. */
   DirectoryBackup.Configuration readConfiguration() throws IOException {
     long logIndex = log.getStatus().appliedIndex();
-    return store.read(
-        state ->
-            DirectoryBackup.Configuration.newBuilder()
-                .setDirectoryId(state.getPosition().getDirectoryId())
-                .setEpochFloor(state.getEpochFloor())
-                .setLogIndex(logIndex)
-                .setContent(state.describeConfiguration().toByteString())
-                .build());
+    return store.read(state ->
+        DirectoryBackup.Configuration.newBuilder()
+            .setDirectoryId(state.getPosition().getDirectoryId())
+            .setEpochFloor(state.getEpochFloor())
+            .setLogIndex(logIndex)
+            .setContent(state.describeConfiguration().toByteString())
+            .build());
   }
 
   NamespaceClient connect(NamespaceRecord namespace) {

@@ -4,7 +4,6 @@ import dev.mover.protocol.BackupStatus;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.ListCopiesRequest;
-import dev.mover.protocol.ListCopiesResponse;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NamespaceStatus;
 import dev.mover.protocol.ResourceRecord;
@@ -15,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,31 +52,28 @@ final class NameBackfill {
 
   /** Returns the number of copies that the directory has no record of. */
   private long nameCopies(NamespaceClient namespace) throws IOException {
-    ListCopiesRequest.Builder request = ListCopiesRequest.newBuilder().setExcludeNamed(true);
-    long unknownCount = 0;
-    while (true) {
-      ListCopiesResponse page = namespace.listCopies(request);
-      Map<String, String> namesById = readNames(page.getRecordsList());
-      List<CopyRecord> known =
-          page.getRecordsList().stream()
-              .filter(copy -> namesById.containsKey(copy.getId().getResourceId()))
-              .toList();
-      unknownCount += page.getRecordsCount() - known.size();
-      ParallelTasks.runAll(
-          known,
-          COMMAND_CONCURRENCY,
-          copy -> {
-            NamespaceCommand.Builder command = NamespaceCommand.newBuilder().setCopy(copy.getId());
-            command
-                .getSetNameBuilder()
-                .setName(Objects.requireNonNull(namesById.get(copy.getId().getResourceId())));
-            namespace.executeCommand(command.build());
-          });
-      if (!page.getHasMore()) {
-        return unknownCount;
-      }
-      request.setAfter(page.getRecordsList().getLast().getId());
-    }
+    AtomicLong unknownCount = new AtomicLong();
+    namespace.forEachPage(
+        ListCopiesRequest.newBuilder().setExcludeNamed(true),
+        page -> unknownCount.addAndGet(namePage(namespace, page)));
+    return unknownCount.get();
+  }
+
+  private int namePage(NamespaceClient namespace, List<CopyRecord> page) throws IOException {
+    Map<String, String> namesById = readNames(page);
+    List<CopyRecord> known =
+        page.stream().filter(copy -> namesById.containsKey(copy.getId().getResourceId())).toList();
+    ParallelTasks.runAll(
+        known,
+        COMMAND_CONCURRENCY,
+        copy -> {
+          NamespaceCommand.Builder command = NamespaceCommand.newBuilder().setCopy(copy.getId());
+          command
+              .getSetNameBuilder()
+              .setName(Objects.requireNonNull(namesById.get(copy.getId().getResourceId())));
+          namespace.executeCommand(command.build());
+        });
+    return page.size() - known.size();
   }
 
   private Map<String, String> readNames(List<CopyRecord> copies) throws IOException {

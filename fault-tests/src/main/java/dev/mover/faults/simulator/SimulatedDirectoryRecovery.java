@@ -2,9 +2,10 @@ package dev.mover.faults.simulator;
 
 import dev.mover.faults.simulator.SimulatedNamespaceRecovery.Leader;
 import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.CopyState;
 import dev.mover.protocol.DirectoryBackup;
 import dev.mover.protocol.DirectoryCommand;
-import dev.mover.protocol.ListCopiesRequest;
+import dev.mover.protocol.DirectoryConfiguration;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.ReadBackupResponse;
 import dev.mover.protocol.Reconciliation;
@@ -67,10 +68,11 @@ final class SimulatedDirectoryRecovery {
     try {
       reconcileRecords(
           new ReconciliationPlanner.Pass(
-              BackupState.computeRecoveryFloor(
+              BackupState.computeEpochFloor(
                   backups, directory.getEpochFloor(), !unreadNames.isEmpty()),
               /* isRecovery= */ true,
-              unreadNames));
+              unreadNames,
+              DirectoryConfiguration.getDefaultInstance()));
     } catch (IOException _) {
       // The next pass repeats every step.
     }
@@ -91,7 +93,7 @@ final class SimulatedDirectoryRecovery {
       plannersById.put(listed.getId(), new ReconciliationPlanner(listed.getId(), listed, pass));
     }
     for (Leader leader : leadersByName.values()) {
-      for (CopyRecord copy : leader.listCopies(ListCopiesRequest.newBuilder()).getRecordsList()) {
+      for (CopyRecord copy : leader.listCopies(other -> other.getState() != CopyState.DELETED)) {
         plannersById
             .computeIfAbsent(
                 copy.getId().getResourceId(),
@@ -105,9 +107,9 @@ final class SimulatedDirectoryRecovery {
           step = planner.planNext(/* dryRun= */ false)) {
         planner.acceptRecord(step.get().namespace(), executeStep(step.get()));
       }
-      Optional<DirectoryCommand.ReconcileResource> restore = planner.createCommand();
-      if (restore.isPresent()) {
-        executeCommand(DirectoryCommand.newBuilder().setReconcileResource(restore.get()));
+      Optional<DirectoryCommand.ReconcileResource> command = planner.createCommand();
+      if (command.isPresent()) {
+        executeCommand(DirectoryCommand.newBuilder().setReconcileResource(command.get()));
       }
     }
     executeCommand(
@@ -127,9 +129,8 @@ final class SimulatedDirectoryRecovery {
 
   private void executeCommand(DirectoryCommand.Builder command) throws IOException {
     String rejection =
-        calls.awaitReply(
-            (onReply, _) ->
-                onReply.accept(cluster.applyDirectoryCommand(command.build()).getRejection()));
+        calls.awaitReply((onReply, _) ->
+            onReply.accept(cluster.applyDirectoryCommand(command.build()).getRejection()));
     InvariantViolation.checkInvariant(
         rejection.isEmpty(), "the directory rejected a pass: " + rejection, command);
   }

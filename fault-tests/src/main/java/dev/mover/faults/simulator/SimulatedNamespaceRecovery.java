@@ -2,11 +2,8 @@ package dev.mover.faults.simulator;
 
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyRecord;
-import dev.mover.protocol.CopyState;
 import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
-import dev.mover.protocol.ListCopiesRequest;
-import dev.mover.protocol.ListCopiesResponse;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.ReadBackupResponse;
@@ -15,7 +12,9 @@ import dev.mover.protocol.recovery.NamespaceLeader;
 import dev.mover.protocol.recovery.NamespaceReconciler;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** One attempt of the production {@link NamespaceReconciler}, which ends with its leader's term. */
 final class SimulatedNamespaceRecovery implements NamespaceReconciler.Environment {
@@ -30,17 +29,13 @@ final class SimulatedNamespaceRecovery implements NamespaceReconciler.Environmen
     }
 
     @Override
-    public ListCopiesResponse listCopies(ListCopiesRequest.Builder request) throws IOException {
+    public List<CopyRecord> findCopies(Set<String> resourceIds) throws IOException {
+      return listCopies(copy -> resourceIds.contains(copy.getId().getResourceId()));
+    }
+
+    List<CopyRecord> listCopies(Predicate<CopyRecord> filter) throws IOException {
       return calls.callGroup(
-          namespace.getName(),
-          respond ->
-              respond.accept(
-                  ListCopiesResponse.newBuilder()
-                      .addAllRecords(
-                          namespace
-                              .getLog()
-                              .listRecords(record -> record.getState() != CopyState.DELETED))
-                      .build()));
+          namespace.getName(), respond -> respond.accept(namespace.getLog().listRecords(filter)));
     }
 
     @Override

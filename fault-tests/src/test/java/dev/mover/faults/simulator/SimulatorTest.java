@@ -20,6 +20,14 @@ final class SimulatorTest {
     assertThat(Simulation.runSeed(22_016_755).failure()).isEmpty();
   }
 
+  /**
+   * In this seed, a source loses its Seal while the directory is down, and its successor is purged.
+   */
+  @Test
+  void fencesACopyWhoseSuccessorHasOnlyATombstone() {
+    assertThat(Simulation.runSeed(3_786).failure()).isEmpty();
+  }
+
   @Test
   void keepsEveryInvariantAndConverges() {
     Simulator.Summary summary = Simulator.runSeeds(1, SEED_COUNT);
@@ -139,12 +147,11 @@ final class SimulatorTest {
     ResourceRecord resource = cluster.readDirectory(Queries.findByName(name)).getResources(0);
     List<String> namespaces = SimulatedCluster.NAMESPACES;
     int sourceIndex = namespaces.indexOf(resource.getRoute().getNamespace());
-    cluster.sendCommand(
-        command ->
-            command
-                .getBeginMoveBuilder()
-                .setMoveId(cluster.getLoop().generateId())
-                .setResourceId(resource.getId())
-                .setDestination(namespaces.get((sourceIndex + 1) % namespaces.size())));
+    cluster.sendCommand(command ->
+        command
+            .getBeginMoveBuilder()
+            .setMoveId(cluster.getLoop().generateId())
+            .setResourceId(resource.getId())
+            .setDestination(namespaces.get((sourceIndex + 1) % namespaces.size())));
   }
 }

@@ -29,9 +29,9 @@ import java.util.Optional;
  *
  * <p>The guards are in {@link ResourceTransitions}, {@link RenameTransitions}, {@link
  * MoveTransitions}, {@link DrainTransitions}, {@link NamespaceTransitions}, {@link
- * RemovalTransitions}, {@link RelistTransitions}, {@link PlacementTransitions}, {@link
- * ReplacementTransitions} and {@link IncarnationTransitions}. Each checks all of its guards before
- * its first write, so a rejected command changes no record.
+ * RemovalTransitions}, {@link PlacementTransitions}, {@link ReplacementTransitions} and {@link
+ * IncarnationTransitions}. Each checks all of its guards before its first write, so a rejected
+ * command changes no record.
  */
 public final class DirectoryStateMachine {
   /** Applies separately to ended moves, to events about old copies, and to all other events. */
@@ -50,7 +50,7 @@ public final class DirectoryStateMachine {
   private final DrainTransitions drains;
   private final RebuildTransitions rebuilds;
   private final RemovalTransitions removals;
-  private final RelistTransitions relistings;
+
   private final DirectoryQueries queries;
 
   public DirectoryStateMachine(KeyValueStore store) {
@@ -68,7 +68,7 @@ public final class DirectoryStateMachine {
     drains = new DrainTransitions(tables, namespaces, moves, drainProgress);
     rebuilds = new RebuildTransitions(tables, incarnations, moves, drainProgress);
     removals = new RemovalTransitions(tables, moves, resources);
-    relistings = new RelistTransitions(tables, resources);
+
     queries = new DirectoryQueries(tables, drainProgress);
   }
 
@@ -198,7 +198,7 @@ public final class DirectoryStateMachine {
       case BEGIN_RENAME -> renames.beginRename(command);
       case COMMIT_RENAME -> renames.commitRename(command);
       case ROTATE_NAMES -> renames.rotateNames(command);
-      case RELIST_COPY -> relistings.relistCopy(command);
+      case RELIST_COPY -> rebuilds.relistCopy(command);
       case BEGIN_MOVE -> moves.beginMove(command, /* isRecovery= */ false);
       case UPDATE_MOVE -> moves.updateMove(command.getUpdateMove());
       case RELEASE_MOVE -> moves.releaseMove(command);

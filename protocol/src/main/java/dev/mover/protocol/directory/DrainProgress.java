@@ -149,15 +149,8 @@ final class DrainProgress {
         .drains
         .find(namespace)
         .filter(Drains::isUnfinished)
-        .ifPresent(
-            drain ->
-                tables.drains.put(
-                    namespace,
-                    drain.toBuilder()
-                        .setState(State.FAILED)
-                        .setFailureReason(reason)
-                        .setFinishedAtMillis(timeMillis)
-                        .build()));
+        .map(drain -> Drains.endDrain(drain, State.FAILED, reason, timeMillis))
+        .ifPresent(drain -> tables.drains.put(namespace, drain));
   }
 
   void markChanged(String namespace) {
@@ -229,11 +222,10 @@ final class DrainProgress {
     tables
         .drainFailures
         .find(key)
-        .ifPresent(
-            failure -> {
-              tables.drainFailures.delete(key);
-              drain.setFailedCount(drain.getFailedCount() - (failure.getPermanent() ? 1 : 0));
-            });
+        .ifPresent(failure -> {
+          tables.drainFailures.delete(key);
+          drain.setFailedCount(drain.getFailedCount() - (failure.getPermanent() ? 1 : 0));
+        });
   }
 
   private boolean removeTarget(DrainRecord.Builder drain, String resourceId) {
@@ -249,12 +241,11 @@ final class DrainProgress {
   private void updateDrain(Route route, Consumer<DrainRecord.Builder> update) {
     findIncompleteDrain(route.getNamespace())
         .map(DrainRecord::toBuilder)
-        .ifPresent(
-            drain -> {
-              update.accept(drain);
-              tables.drains.put(drain.getNamespace(), drain.build());
-              markChanged(drain.getNamespace());
-            });
+        .ifPresent(drain -> {
+          update.accept(drain);
+          tables.drains.put(drain.getNamespace(), drain.build());
+          markChanged(drain.getNamespace());
+        });
   }
 
   private Optional<DrainRecord> findIncompleteDrain(String namespace) {

@@ -24,4 +24,13 @@ public final class Drains {
         && drain.getRemainingCount() == 0
         && drain.getActiveCount() == 0;
   }
+
+  static DrainRecord endDrain(
+      DrainRecord drain, DrainRecord.State state, String reason, long timeMillis) {
+    return drain.toBuilder()
+        .setState(state)
+        .setFailureReason(reason)
+        .setFinishedAtMillis(timeMillis)
+        .build();
+  }
 }

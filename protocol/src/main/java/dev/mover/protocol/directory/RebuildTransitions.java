@@ -1,7 +1,11 @@
 package dev.mover.protocol.directory;
 
 import static dev.mover.protocol.directory.GuardException.require;
+import static dev.mover.protocol.directory.GuardException.requireFound;
+import static dev.mover.protocol.directory.GuardException.requireIdentifier;
 
+import dev.mover.protocol.CopyLocation;
+import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryCommand.AbortMove;
 import dev.mover.protocol.DirectoryCommand.BeginRebuild;
@@ -15,6 +19,7 @@ import dev.mover.protocol.NamespaceRecord.Condition;
 import dev.mover.protocol.NamespaceRecord.State;
 import dev.mover.protocol.Reconciliation;
 import dev.mover.protocol.ResourceRecord;
+import dev.mover.protocol.Route;
 import java.util.List;
 
 /**
@@ -103,7 +108,7 @@ final class RebuildTransitions {
     new PlacementTransitions(tables).mergePolicy(begin.getPlacementPolicy());
   }
 
-  /** Also restores the registrations and the removals that only the backups have. */
+  /** Also takes the registrations and the removals that only the backups have. */
   void recordReconciliation(Reconciliation pass, long timeMillis) {
     tables.putReconciliation(
         pass.toBuilder().clearEpochFloor().clearNamespaces().clearPlacementPolicy().build());
@@ -128,29 +133,30 @@ final class RebuildTransitions {
     new PlacementTransitions(tables).mergePolicy(pass.getPlacementPolicy());
   }
 
+  private NamespaceRecord requireNamespace(String name) throws GuardException {
+    return requireFound(tables.namespaces.find(name), "namespace", name);
+  }
+
   private NamespaceRecord getNamespace(String name) {
     return tables.namespaces.find(name).orElse(NamespaceRecord.getDefaultInstance());
   }
 
   /** A rebuild keeps the records of an earlier run: they are only a more stale view. */
   void reconcileResource(DirectoryCommand command) throws GuardException {
-    ReconcileResource restore = command.getReconcileResource();
+    ReconcileResource update = command.getReconcileResource();
     long timeMillis = command.getTimeMillis();
     boolean isRecovery = !hasBegun();
     require(!isRecovery || tables.isReconciling(), "no rebuild is in progress");
-    ResourceRecord.Builder resource = restore.getResource().toBuilder();
+    ResourceRecord.Builder resource = update.getResource().toBuilder();
     ResourceRecord replaced =
         tables.resources.find(resource.getId()).orElse(ResourceRecord.getDefaultInstance());
     if (!isRecovery && replaced.hasSpec()) {
       return;
     }
-    require(replaced.equals(restore.getReplaced()), "%s has changed", replaced.getName());
-    for (String namespace : listNamespaces(restore)) {
-      require(
-          tables.namespaces.contains(namespace),
-          "resource %s refers to the unknown namespace %s",
-          resource.getId(),
-          namespace);
+    require(replaced.equals(update.getReplaced()), "%s has changed", replaced.getName());
+    for (MoveRecord move : update.getMovesList()) {
+      var _ = requireNamespace(move.getSource().getNamespace());
+      var _ = requireNamespace(move.getDestination().getNamespace());
     }
     if (!replaced.getOpenMoveId().isEmpty()
         && !replaced.getOpenMoveId().equals(resource.getOpenMoveId())) {
@@ -162,18 +168,11 @@ final class RebuildTransitions {
               .build(),
           timeMillis);
     }
-    boolean isTaken =
-        tables
-                .findResourceByName(resource.getName())
-                .filter(owner -> !owner.getId().equals(replaced.getId()))
-                .isPresent()
-            || (isRecovery
-                && !Resources.isLive(replaced)
-                && tables.resourceIndex.contains(IndexKeys.getPendingNameKey(resource.getName())));
+    boolean isTaken = isNameTaken(resource, isRecovery && !Resources.isLive(replaced));
     if (isTaken || resource.getName().isEmpty()) {
       resource.setName(ResourceNames.createSubstitute(resource.getId()));
     }
-    if (((isTaken && restore.getWritesSubstitute()) || (isRecovery && !replaced.hasSpec()))
+    if (((isTaken && update.getWritesSubstitute()) || (isRecovery && !replaced.hasSpec()))
         && resource.getState() == ResourceRecord.State.LIVE) {
       resource =
           RenameTransitions.setPendingName(
@@ -198,20 +197,92 @@ final class RebuildTransitions {
           "epoch %d in %s"
               .formatted(resource.getRoute().getEpoch(), resource.getRoute().getNamespace()));
     }
-    for (MoveRecord move : restore.getMovesList()) {
+    for (MoveRecord move : update.getMovesList()) {
       boolean hasEnded =
           move.getState() == MoveRecord.State.ABORTED
               || move.getState() == MoveRecord.State.DIVERGED;
-      tables.putMove(
-          move.toBuilder()
-              .setSequence(tables.incrementCounter(DirectoryTables.MOVE_SEQUENCE))
-              .setResourceId(resource.getId())
-              .setResourceName(resource.getName())
-              .setSpec(resource.getSpec())
-              // The age of the copy's content is unknown. See Resources.isRecordedTime.
-              .setCreatedAtMillis(resource.getCreatedAtMillis())
-              .setFinishedAtMillis(hasEnded ? timeMillis : 0));
+      putMove(resource, move.toBuilder().setFinishedAtMillis(hasEnded ? timeMillis : 0));
     }
+  }
+
+  /**
+   * Lists an old copy again, after a rollback of its namespace has undone its deletion. The sweep
+   * then checks it like any other old copy, and so keeps it as DIVERGED if its sealed digest was
+   * lost. The directory serves meanwhile.
+   */
+  void relistCopy(DirectoryCommand command) throws GuardException {
+    DirectoryCommand.RelistCopy relist = command.getRelistCopy();
+    CopyRecord copy = relist.getCopy();
+    String namespace = relist.getNamespace();
+    String id = copy.getId().getResourceId();
+    ResourceRecord resource = requireFound(tables.resources.find(id), "resource", id);
+    requireIdentifier("move id", relist.getMoveId());
+    require(!tables.moves.contains(relist.getMoveId()), "move %s exists", relist.getMoveId());
+    NamespaceTransitions.requireNormal(requireNamespace(namespace));
+    require(
+        Resources.canRelist(resource, copy),
+        "the copy with epoch %d is listed, or is not the source of a committed move of %s",
+        copy.getId().getEpoch(),
+        resource.getName());
+
+    Route route =
+        Route.newBuilder().setNamespace(namespace).setEpoch(copy.getId().getEpoch()).build();
+    ResourceRecord.Builder updated = resource.toBuilder();
+    if (resource.getState() == ResourceRecord.State.RELEASED) {
+      // It becomes PURGED again, under a substitute if its name has been reused.
+      updated.setState(ResourceRecord.State.PURGED);
+      if (isNameTaken(updated, /* includesPendingNames= */ true)) {
+        updated.setName(ResourceNames.createSubstitute(resource.getId()));
+      }
+    }
+    CopyLocation.Builder location =
+        CopyLocation.newBuilder()
+            .setRoute(route)
+            .setRole(CopyLocation.Role.OLD)
+            .setMoveId(relist.getMoveId());
+    String copyName = copy.getAttributes().getName();
+    if (!copyName.isEmpty() && !copyName.equals(updated.getName())) {
+      location.addReservedNames(copyName);
+    }
+    long earlierCopyCount =
+        resource.getCopiesList().stream()
+            .filter(other -> other.getRoute().getEpoch() < route.getEpoch())
+            .count();
+    tables.putResource(updated.addCopies(Math.toIntExact(earlierCopyCount), location));
+    putMove(
+        updated,
+        MoveRecord.newBuilder()
+            .setId(relist.getMoveId())
+            .setSource(route)
+            .setDestination(copy.getSuccessor())
+            .setState(MoveRecord.State.SWITCHED)
+            .setCommitted(true)
+            .setSwitchedAtMillis(copy.getRetiredAtMillis()));
+    tables.appendEvent(
+        command,
+        "copy.relist",
+        updated.getName(),
+        "epoch %s in %s, as move %s".formatted(route.getEpoch(), namespace, relist.getMoveId()));
+  }
+
+  private boolean isNameTaken(ResourceRecord.Builder resource, boolean includesPendingNames) {
+    String name = resource.getName();
+    return tables
+            .findResourceByName(name)
+            .filter(owner -> !owner.getId().equals(resource.getId()))
+            .isPresent()
+        || (includesPendingNames
+            && tables.resourceIndex.contains(IndexKeys.getPendingNameKey(name)));
+  }
+
+  private void putMove(ResourceRecord.Builder resource, MoveRecord.Builder move) {
+    tables.putMove(
+        move.setSequence(tables.incrementCounter(DirectoryTables.MOVE_SEQUENCE))
+            .setResourceId(resource.getId())
+            .setResourceName(resource.getName())
+            .setSpec(resource.getSpec())
+            // The age of the copy's content is unknown. See Resources.isRecordedTime.
+            .setCreatedAtMillis(resource.getCreatedAtMillis()));
   }
 
   void finishRebuild(DirectoryCommand command) throws GuardException {
@@ -253,16 +324,6 @@ final class RebuildTransitions {
       unfinishedMoves.stream().filter(Moves::isOpen).forEach(moves::requestCancellation);
     }
     drainProgress.markChanged(drain.getNamespace());
-  }
-
-  private static List<String> listNamespaces(ReconcileResource restore) {
-    return restore.getMovesList().stream()
-        .<String>mapMulti(
-            (move, names) -> {
-              names.accept(move.getSource().getNamespace());
-              names.accept(move.getDestination().getNamespace());
-            })
-        .toList();
   }
 
   private static NamespaceRecord copyCounts(NamespaceRecord counts, NamespaceRecord namespace) {

@@ -100,7 +100,7 @@ final class RemovalTransitions {
     if (tables.moves.contains(recovery.getMoveId())) {
       return;
     }
-    ResourceRecord resource = requireResource(recovery.getResourceId());
+    ResourceRecord resource = resources.requireResource(recovery.getResourceId());
     requireDeclaredLost(resource.getRoute().getNamespace());
     CopyLocation oldCopy =
         requireFound(
@@ -140,7 +140,7 @@ final class RemovalTransitions {
   void dropLostCopies(DirectoryCommand command) throws GuardException {
     DropLostCopies drop = command.getDropLostCopies();
     String namespace = drop.getNamespace();
-    ResourceRecord resource = requireResource(drop.getResourceId());
+    ResourceRecord resource = resources.requireResource(drop.getResourceId());
     requireDeclaredLost(namespace);
     List<CopyLocation> copies = Resources.listCopiesIn(resource, namespace);
     require(
@@ -196,22 +196,17 @@ final class RemovalTransitions {
       tables.namespaces.put(name, Namespaces.fenceIncarnation(namespace, condition));
       tables.appendEvent(command, action, name, "incarnation " + namespace.getIncarnationId());
     }
-    tables
-        .drains
-        .find(name)
-        .filter(drain -> Drains.isUnfinished(drain) || drain.getState() == DrainRecord.State.FAILED)
-        .ifPresent(
-            drain ->
-                tables.drains.put(
-                    name,
-                    drain.toBuilder()
-                        .setState(DrainRecord.State.CANCELLED)
-                        .setFailureReason(
-                            condition == Condition.REMOVING
-                                ? "the namespace was removed"
-                                : "the namespace was declared lost")
-                        .setFinishedAtMillis(command.getTimeMillis())
-                        .build()));
+    DrainRecord drain = tables.drains.find(name).orElse(DrainRecord.getDefaultInstance());
+    if (Drains.isUnfinished(drain) || drain.getState() == DrainRecord.State.FAILED) {
+      String verb = condition == Condition.REMOVING ? "removed" : "declared lost";
+      tables.drains.put(
+          name,
+          Drains.endDrain(
+              drain,
+              DrainRecord.State.CANCELLED,
+              "the namespace was " + verb,
+              command.getTimeMillis()));
+    }
   }
 
   /**
@@ -271,9 +266,5 @@ final class RemovalTransitions {
   private void requireAllRead() throws GuardException {
     List<String> unreadNames = tables.listUnreadNamespaces();
     require(unreadNames.isEmpty(), "%s", Namespaces.describeUnread(unreadNames));
-  }
-
-  private ResourceRecord requireResource(String id) throws GuardException {
-    return requireFound(tables.resources.find(id), "resource", id);
   }
 }

@@ -58,23 +58,14 @@ public final class BackupState {
    * So at most one more epoch exists than the namespaces know of.
    */
   public static long computeEpochFloor(
-      Collection<ReadBackupResponse> responses, String directoryId) {
-    long highestEpoch = 0;
+      Collection<ReadBackupResponse> responses, long ownFloor, boolean lacksNamespace) {
+    long highestEpoch = ownFloor;
     for (ReadBackupResponse response : responses) {
-      Configuration configuration = response.getBackup().getConfiguration();
-      // An interrupted rebuild of directoryId has allocated nothing above its floor.
-      int ownFloorOffset = configuration.getDirectoryId().equals(directoryId) ? 1 : 0;
-      highestEpoch = Math.max(highestEpoch, configuration.getEpochFloor() - ownFloorOffset);
+      highestEpoch =
+          Math.max(highestEpoch, response.getBackup().getConfiguration().getEpochFloor());
       highestEpoch = Math.max(highestEpoch, response.getHighestEpoch());
     }
-    return highestEpoch + 1;
-  }
-
-  /** Unlike an interrupted rebuild, a recovered directory has allocated epochs above its floor. */
-  public static long computeRecoveryFloor(
-      Collection<ReadBackupResponse> responses, long ownFloor, boolean lacksNamespace) {
-    return Math.max(computeEpochFloor(responses, ""), ownFloor + 1)
-        + (lacksNamespace ? LOST_EPOCH_MARGIN : 0);
+    return highestEpoch + 1 + (lacksNamespace ? LOST_EPOCH_MARGIN : 0);
   }
 
   /** Returns the configuration and at most {@code limit} token ids above {@code afterTokenId}. */

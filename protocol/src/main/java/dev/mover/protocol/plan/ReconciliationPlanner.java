@@ -56,8 +56,13 @@ public final class ReconciliationPlanner {
    * @param isRecovery the directory has kept a prefix of its log. After a rebuild of an erased one,
    *     coordinators and the namespaces themselves retire the old copies.
    * @param unreadNamespaces those that do not answer and are not declared lost
+   * @param backup lists the operators' releases and cancellations of open moves
    */
-  public record Pass(long epochFloor, boolean isRecovery, Set<String> unreadNamespaces) {}
+  public record Pass(
+      long epochFloor,
+      boolean isRecovery,
+      Set<String> unreadNamespaces,
+      DirectoryConfiguration backup) {}
 
   private static final Comparator<Route> EPOCH_ORDER =
       Comparator.comparingLong(Route::getEpoch).thenComparing(Route::getNamespace);
@@ -77,13 +82,13 @@ public final class ReconciliationPlanner {
 
   /** Adds a copy that has files. If it is DELETED, a member has not unlinked them. */
   public void addExistingCopy(String namespace, CopyRecord record) {
-    existingRoutes.add(createRoute(namespace, record));
+    existingRoutes.add(new CopyAddress(namespace, record.getId()).getRoute());
     acceptRecord(namespace, record);
   }
 
   /** Takes the result of a step. A copy in a namespace that is left out is ABSENT. */
   public void acceptRecord(String namespace, CopyRecord record) {
-    Route route = createRoute(namespace, record);
+    Route route = new CopyAddress(namespace, record.getId()).getRoute();
     records.put(route, record);
     if (pass.unreadNamespaces().contains(namespace)
         && listRecordedActivations().noneMatch(route::equals)) {
@@ -108,10 +113,9 @@ public final class ReconciliationPlanner {
     }
     return listRoutes().stream()
         .filter(route -> !dryRun && !pass.unreadNamespaces().contains(route.getNamespace()))
-        .<Step.NamespaceStep>flatMap(
-            route ->
-                planCommand(route).stream()
-                    .map(command -> new Step.Execute(route.getNamespace(), command)))
+        .<Step.NamespaceStep>flatMap(route ->
+            planCommand(route).stream()
+                .map(command -> new Step.Execute(route.getNamespace(), command)))
         .findFirst();
   }
 
@@ -164,10 +168,9 @@ public final class ReconciliationPlanner {
         namespaces.stream().filter(Namespaces::isBeingSettled).findFirst();
     if (!isUnavailable()
         || namespaces.stream()
-            .noneMatch(
-                namespace ->
-                    namespace.getName().equals(route.getNamespace())
-                        && wasEmptied(namespace, lostNamespace.isPresent()))) {
+            .noneMatch(namespace ->
+                namespace.getName().equals(route.getNamespace())
+                    && wasEmptied(namespace, lostNamespace.isPresent()))) {
       return false;
     }
     CopyRecord.Builder tombstone =
@@ -199,12 +202,11 @@ public final class ReconciliationPlanner {
         && namespace.getFencedIncarnationIdsCount() > 0
         && existingRoutes.stream()
             .map(route -> getRecord(route).getState())
-            .allMatch(
-                state ->
-                    state == CopyState.DIVERGED
-                        || state == CopyState.DELETED
-                        || (hasLostNamespace
-                            && (state == CopyState.RETIRED || state == CopyState.QUARANTINED)));
+            .allMatch(state ->
+                state == CopyState.DIVERGED
+                    || state == CopyState.DELETED
+                    || (hasLostNamespace
+                        && (state == CopyState.RETIRED || state == CopyState.QUARANTINED)));
   }
 
   /** Call after the last step. Returns empty if the directory has nothing to change. */
@@ -276,30 +278,11 @@ public final class ReconciliationPlanner {
             && resource.getCopiesList().equals(listed.getCopiesList()))) {
       return Optional.empty();
     }
-    ReconcileResource.Builder restore = ReconcileResource.newBuilder().setResource(resource);
+    ReconcileResource.Builder command = ReconcileResource.newBuilder().setResource(resource);
     if (listed.hasSpec()) {
-      restore.setReplaced(listed);
+      command.setReplaced(listed);
     }
-    return Optional.of(restore.addAllMoves(moves).build());
-  }
-
-  /**
-   * Returns {@code restore} with the release or cancellation that the backup lists for its move.
-   */
-  public static ReconcileResource applyOperatorRequests(
-      ReconcileResource restore, DirectoryConfiguration backup) {
-    ReconcileResource.Builder updated = restore.toBuilder();
-    for (MoveRecord.Builder move : updated.getMovesBuilderList()) {
-      if (!move.getId().equals(restore.getResource().getOpenMoveId())) {
-        continue;
-      }
-      if (backup.getCancelledMoveIdsList().contains(move.getId())) {
-        move.setCancelRequested(true).setHasOperatorRequest(true);
-      } else if (backup.getReleasedMoveIdsList().contains(move.getId())) {
-        move.setHold(false).setHasOperatorRequest(true);
-      }
-    }
-    return updated.build();
+    return Optional.of(command.addAllMoves(moves).build());
   }
 
   private ResourceRecord.Builder describeResource(Route route) {
@@ -365,12 +348,18 @@ public final class ReconciliationPlanner {
           .build();
     }
     if (getRecord(currentRoute).hasSuccessor()) {
-      return move.setState(MoveRecord.State.CUTOVER).build();
+      move.setState(MoveRecord.State.CUTOVER);
+    } else {
+      // A move is held unless it is known to have begun unheld.
+      move.setState(MoveRecord.State.COPYING)
+          .setHold(!copy.hasOrigin() || copy.getOrigin().getHold());
     }
-    // A move is held unless it is known to have begun unheld. See applyOperatorRequests.
-    return move.setState(MoveRecord.State.COPYING)
-        .setHold(!copy.hasOrigin() || copy.getOrigin().getHold())
-        .build();
+    if (pass.backup().getCancelledMoveIdsList().contains(move.getId())) {
+      move.setCancelRequested(true).setHasOperatorRequest(true);
+    } else if (pass.backup().getReleasedMoveIdsList().contains(move.getId())) {
+      move.setHold(false).setHasOperatorRequest(true);
+    }
+    return move.build();
   }
 
   /** The id of a move without a recorded origin is the same in every run. */
@@ -422,12 +411,11 @@ public final class ReconciliationPlanner {
     return listRoutes().stream()
         .filter(other -> isMoveDestination(getRecord(other)))
         .filter(other -> getRecord(other).getPredecessor().equals(route) && !isPurged(route))
-        .filter(
-            other ->
-                Copies.isSealedFor(source, other.getEpoch())
-                    || (!Resources.hasEndedMove(listed, other.getEpoch())
-                        && (source.getState() == CopyState.ABSENT
-                            || Copies.isPinnedBy(source, other.getEpoch()))))
+        .filter(other ->
+            Copies.isSealedFor(source, other.getEpoch())
+                || (!Resources.hasEndedMove(listed, other.getEpoch())
+                    && (source.getState() == CopyState.ABSENT
+                        || Copies.isPinnedBy(source, other.getEpoch()))))
         .max(EPOCH_ORDER);
   }
 
@@ -441,10 +429,6 @@ public final class ReconciliationPlanner {
 
   private CopyRecord getRecord(Route route) {
     return records.getOrDefault(route, CopyRecord.getDefaultInstance());
-  }
-
-  private static Route createRoute(String namespace, CopyRecord record) {
-    return Route.newBuilder().setNamespace(namespace).setEpoch(record.getId().getEpoch()).build();
   }
 
   /** Returns the copies that must be read, although the listings may omit them. */

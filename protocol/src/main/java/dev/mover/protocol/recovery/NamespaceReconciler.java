@@ -10,8 +10,6 @@ import dev.mover.protocol.DirectoryConfiguration;
 import dev.mover.protocol.DirectoryPage;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.FeatureLevel;
-import dev.mover.protocol.ListCopiesRequest;
-import dev.mover.protocol.ListCopiesResponse;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.ResourceRecord;
@@ -314,24 +312,20 @@ public final class NamespaceReconciler {
         listCopies(copy -> Copies.precedesRetirement(copy) && !copy.hasSuccessor()).stream()
             .collect(Collectors.groupingBy(copy -> copy.getId().getResourceId()));
     for (NamespaceRecord namespace : listOtherNamespaces(findLatestConfiguration())) {
-      NamespaceLeader leader = environment.connect(namespace);
-      ListCopiesRequest.Builder request = ListCopiesRequest.newBuilder();
-      ListCopiesResponse page;
-      do {
-        page = leader.listCopies(request);
-        for (CopyRecord other : page.getRecordsList()) {
-          request.setAfter(other.getId());
-          for (CopyRecord copy :
-              copiesByResourceId.getOrDefault(other.getId().getResourceId(), List.of())) {
-            compareWithOtherCopy(copy, other);
-          }
+      for (CopyRecord other :
+          environment.connect(namespace).findCopies(copiesByResourceId.keySet())) {
+        for (CopyRecord copy :
+            copiesByResourceId.getOrDefault(other.getId().getResourceId(), List.of())) {
+          compareWithOtherCopy(copy, other);
         }
-      } while (page.getHasMore());
+      }
     }
   }
 
+  /** A later copy that was purged, or has moved on since, has left only its tombstone. */
   private void compareWithOtherCopy(CopyRecord copy, CopyRecord other) throws IOException {
-    if (copy.getId().getEpoch() < other.getId().getEpoch()) {
+    if (copy.getId().getEpoch() < other.getId().getEpoch()
+        && (other.getState() != CopyState.DELETED || Copies.wasActivated(other))) {
       environment.logWarning(
           "Copy %s serves no client until the directory answers, because %s exists"
               .formatted(Copies.formatId(copy.getId()), Copies.formatId(other.getId())));

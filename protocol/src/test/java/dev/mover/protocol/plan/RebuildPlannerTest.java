@@ -9,6 +9,7 @@ import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryCommand.ReconcileResource;
+import dev.mover.protocol.DirectoryConfiguration;
 import dev.mover.protocol.DirectoryResult;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.MoveRecord;
@@ -172,13 +173,12 @@ final class RebuildPlannerTest {
     assertThat(cluster.getResource().getName()).isEqualTo("acme/app");
     assertThat(listRoles()).containsExactly(Role.CURRENT);
     DirectoryResult unchanged =
-        cluster.updateDirectory(
-            command ->
-                command
-                    .getBeginRenameBuilder()
-                    .setResourceId(secondId)
-                    .setExpectedName("acme/web")
-                    .setNewName("acme/web"));
+        cluster.updateDirectory(command ->
+            command
+                .getBeginRenameBuilder()
+                .setResourceId(secondId)
+                .setExpectedName("acme/web")
+                .setNewName("acme/web"));
     assertThat(unchanged.getResource().getName()).isEqualTo("acme/web");
   }
 
@@ -264,14 +264,13 @@ final class RebuildPlannerTest {
         later -> cluster.updateDirectory(command -> command.setReconcileResource(later)));
     cluster.updateDirectory(DirectoryCommand.Builder::getFinishRebuildBuilder);
 
-    cluster.updateDirectory(
-        command ->
-            command
-                .getRegisterNamespaceBuilder()
-                .setNamespace("ns-1")
-                .setEstablished(true)
-                .setDirectoryId("erased")
-                .addMembersBuilder());
+    cluster.updateDirectory(command ->
+        command
+            .getRegisterNamespaceBuilder()
+            .setNamespace("ns-1")
+            .setEstablished(true)
+            .setDirectoryId("erased")
+            .addMembersBuilder());
 
     assertThat(cluster.isDirectoryLost()).isFalse();
   }
@@ -280,7 +279,11 @@ final class RebuildPlannerTest {
     return new ReconciliationPlanner(
         resourceId,
         ResourceRecord.getDefaultInstance(),
-        new ReconciliationPlanner.Pass(Long.MAX_VALUE, /* isRecovery= */ false, Set.of()));
+        new ReconciliationPlanner.Pass(
+            Long.MAX_VALUE,
+            /* isRecovery= */ false,
+            Set.of(),
+            DirectoryConfiguration.getDefaultInstance()));
   }
 
   private List<MoveRecord> rebuildDirectory() {
@@ -319,18 +322,17 @@ final class RebuildPlannerTest {
             names.stream()
                 .map(name -> cluster.getNamespace(name).readBackup("", 0).build())
                 .toList(),
-            "");
-    cluster.updateDirectory(
-        command -> {
-          command.getBeginRebuildBuilder().setEpochFloor(floor);
-          NAMESPACES.forEach(
-              name ->
-                  command
-                      .getBeginRebuildBuilder()
-                      .addNamespacesBuilder()
-                      .setName(name)
-                      .setState(NamespaceRecord.State.OPEN));
-        });
+            /* ownFloor= */ 0,
+            /* lacksNamespace= */ false);
+    cluster.updateDirectory(command -> {
+      command.getBeginRebuildBuilder().setEpochFloor(floor);
+      NAMESPACES.forEach(name ->
+          command
+              .getBeginRebuildBuilder()
+              .addNamespacesBuilder()
+              .setName(name)
+              .setState(NamespaceRecord.State.OPEN));
+    });
     NamespaceCommand.Builder fence = NamespaceCommand.newBuilder();
     fence
         .getStoreBackupBuilder()

@@ -3,6 +3,7 @@ package dev.mover.protocol.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mover.protocol.CopyState;
+import dev.mover.protocol.DirectoryConfiguration;
 import dev.mover.protocol.MoveRecord;
 import java.util.Optional;
 import java.util.Set;
@@ -29,7 +30,11 @@ final class ReconciliationPlannerTest {
         new ReconciliationPlanner(
             ScriptedCluster.RESOURCE_ID,
             cluster.getResource(),
-            new ReconciliationPlanner.Pass(9, /* isRecovery= */ true, Set.of("ns-2")));
+            new ReconciliationPlanner.Pass(
+                9,
+                /* isRecovery= */ true,
+                Set.of("ns-2"),
+                DirectoryConfiguration.getDefaultInstance()));
     planner.addExistingCopy("ns-1", cluster.getCopy("ns-1", 1));
     planner.addExistingCopy("ns-3", cluster.getCopy("ns-3", 3));
     cluster.eraseNamespace("ns-2");

@@ -1,5 +1,6 @@
 package dev.mover.rpc.service;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.MessageLite;
 import dev.mover.protocol.CommandResult;
@@ -20,10 +21,12 @@ import dev.mover.rpc.RpcException;
 import dev.mover.rpc.RpcMethod;
 import dev.mover.rpc.client.GroupClient;
 import dev.mover.rpc.client.RpcClient;
+import dev.mover.runtime.concurrent.ParallelTasks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +38,9 @@ public final class NamespaceClient implements NamespaceLeader {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
   private static final int PAGE_SIZE = 1_000;
+
+  /** Each request reads the whole file of tombstones. */
+  private static final int MAX_RESOURCE_ID_COUNT = 10_000;
 
   private final String name;
   private final List<String> addresses;
@@ -69,6 +75,32 @@ public final class NamespaceClient implements NamespaceLeader {
   }
 
   @Override
+  public List<CopyRecord> findCopies(Set<String> resourceIds) throws IOException {
+    List<CopyRecord> found = new ArrayList<>();
+    for (List<String> ids : Iterables.partition(resourceIds, MAX_RESOURCE_ID_COUNT)) {
+      forEachPage(
+          ListCopiesRequest.newBuilder().addAllResourceIds(ids),
+          page ->
+              page.stream()
+                  .filter(copy -> resourceIds.contains(copy.getId().getResourceId()))
+                  .forEach(found::add));
+    }
+    return found;
+  }
+
+  public void forEachPage(
+      ListCopiesRequest.Builder request, ParallelTasks.Action<List<CopyRecord>> action)
+      throws IOException {
+    while (true) {
+      ListCopiesResponse page = listCopies(request);
+      action.run(page.getRecordsList());
+      if (!page.getHasMore()) {
+        return;
+      }
+      request.setAfter(page.getRecordsList().getLast().getId());
+    }
+  }
+
   public ListCopiesResponse listCopies(ListCopiesRequest.Builder request) throws IOException {
     return callLeader(StorageMethods.LIST_COPIES, request.setLimit(PAGE_SIZE).build());
   }

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 
@@ -57,6 +58,9 @@ public final class RecordQueries {
 
   public ListCopiesResponse listCopies(ListCopiesRequest request) throws IOException {
     group.getLog().awaitReadIndex();
+    if (request.getResourceIdsCount() > 0) {
+      return findCopies(Set.copyOf(request.getResourceIdsList()));
+    }
     ListCopiesResponse.Builder response =
         readPage(
             request,
@@ -108,6 +112,15 @@ public final class RecordQueries {
         .readBackup(request.getAfterTokenId(), MAX_PAGE_SIZE)
         .setFeatureLevel(group.getStatus().featureLevel())
         .build();
+  }
+
+  /** A tombstone leaves the memory only once the file has it, so the file is read last. */
+  private ListCopiesResponse findCopies(Set<String> resourceIds) throws IOException {
+    ListCopiesResponse.Builder response = ListCopiesResponse.newBuilder();
+    Predicate<CopyRecord> isSelected =
+        record -> resourceIds.contains(record.getId().getResourceId());
+    state.getRecords().getRecords().stream().filter(isSelected).forEach(response::addRecords);
+    return response.addAllRecords(state.getTombstones().listTombstones(isSelected)).build();
   }
 
   private ListCopiesResponse.Builder readPage(

@@ -35,6 +35,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,10 +58,6 @@ public final class TombstoneStore {
   private static final int ENTRY_HEADER_BYTES = 2 * Integer.BYTES;
   private static final int MAX_RECORD_BYTES = 64 << 20;
 
-  /** Tombstones in the order of their deletion. A copy may appear again, with a later record. */
-  public record Page(List<CopyRecord> records, long nextCursor) {}
-
-  /** The durable entries at one time. */
   record Extent(long sizeBytes, long entryCount) {}
 
   /** Receives the record at an offset of the file, and returns whether to continue. */
@@ -205,12 +202,14 @@ public final class TombstoneStore {
     }
   }
 
-  /** Reads up to {@code limit} records after {@code cursor}, which is 0 for the first page. */
-  public Page readPage(long cursor, int limit) throws IOException {
+  /** Reads the whole file. A copy may appear again, with a later record. */
+  public List<CopyRecord> listTombstones(Predicate<CopyRecord> filter) throws IOException {
+    if (!isComplete()) {
+      throw new IOException("the tombstones are being repaired");
+    }
     List<CopyRecord> records = new ArrayList<>();
-    long nextCursor =
-        visitEntries(cursor, extent, (_, record) -> records.size() < limit && records.add(record));
-    return new Page(records, nextCursor);
+    visitEntries(0, extent, (_, record) -> !filter.test(record) || records.add(record));
+    return records;
   }
 
   Extent getExtent() {

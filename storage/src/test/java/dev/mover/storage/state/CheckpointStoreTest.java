@@ -51,10 +51,9 @@ final class CheckpointStoreTest {
         .allMatch(record -> reopened.findTombstone(record.getId()).equals(Optional.of(record)));
     assertThat(reopened.findTombstone(createRecord(5000, CopyState.DELETED).getId())).isEmpty();
     assertThat(Files.size(directory.resolve("checkpoint"))).isLessThan(100);
-    TombstoneStore.Page first = reopened.readPage(0, 3000);
-    assertThat(first.records()).isEqualTo(tombstones.subList(0, 3000));
-    assertThat(reopened.readPage(first.nextCursor(), 3000).records())
-        .isEqualTo(tombstones.subList(3000, 5000));
+    assertThat(reopened.listTombstones(_ -> true)).isEqualTo(tombstones);
+    assertThat(reopened.listTombstones(tombstones.get(3000)::equals))
+        .isEqualTo(tombstones.subList(3000, 3001));
   }
 
   @Test
@@ -88,7 +87,7 @@ final class CheckpointStoreTest {
       if (length < requiredBytes) {
         assertThat(openStore(directory).getTombstones().isComplete()).isFalse();
       } else {
-        assertThat(openStore(directory).getTombstones().readPage(0, 9).records())
+        assertThat(openStore(directory).getTombstones().listTombstones(_ -> true))
             .containsExactly(required);
       }
     }
@@ -131,7 +130,7 @@ final class CheckpointStoreTest {
     assertThat(Futures.getUnchecked(lookup)).contains(lost);
     TombstoneStore reopened = openStore(directory).getTombstones();
     assertThat(reopened.isComplete()).isTrue();
-    assertThat(reopened.readPage(0, 9).records()).containsExactly(lost);
+    assertThat(reopened.listTombstones(_ -> true)).containsExactly(lost);
   }
 
   @Test
@@ -180,7 +179,7 @@ final class CheckpointStoreTest {
     assertThat(received.copies())
         .extracting(CopyCheckpoint::getRecord)
         .containsExactly(active, heldByReceiver);
-    assertThat(receiver.getTombstones().readPage(0, 9).records()).containsExactly(unlinked);
+    assertThat(receiver.getTombstones().listTombstones(_ -> true)).containsExactly(unlinked);
   }
 
   @Test

@@ -1,8 +1,5 @@
 package dev.mover.gateway.api.cluster;
 
-import dev.mover.directory.DirectoryClient;
-import dev.mover.gateway.api.client.DirectoryCalls;
-import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.api.request.LongPoll;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.ClusterView;
@@ -23,19 +20,15 @@ import java.util.stream.Stream;
  * partition and never learn of the declaration, so every gateway must learn of it instead. The
  * declaration is irreversible, so it follows a suspension that every gateway has confirmed.
  */
-record GatewayFence(DirectoryClient directory, ApiRequest request, NamespaceRecord namespace) {
+record GatewayFence(LossDeclaration declaration, NamespaceRecord namespace) {
   /** Covers a gateway's next refresh of its topology and the heartbeat after it, several times. */
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
   /** Throws unless every registered gateway can confirm a declaration. */
   void checkGateways() throws IOException {
-    ClusterView view =
-        LongPoll.waitUntil(
-            TIMEOUT,
-            directory::getCompleteClusterView,
-            latest -> latest.getSilentGatewayIdsCount() == 0);
-    if (view.getSilentGatewayIdsCount() > 0) {
-      throw createRefusal(view.getSilentGatewayIdsList());
+    List<String> silentIds = awaitConfirmations(_ -> true);
+    if (!silentIds.isEmpty()) {
+      throw createRefusal(silentIds);
     }
   }
 
@@ -48,7 +41,7 @@ record GatewayFence(DirectoryClient directory, ApiRequest request, NamespaceReco
     if (!Namespaces.isFenced(namespace)) {
       fence.setSuspensionId(suspendNamespace());
     }
-    DirectoryCalls.executeOrThrow(directory, request.createCommand().setDeclareLost(fence));
+    declaration.execute(command -> command.setDeclareLost(fence));
     List<String> gatewayIds = awaitConfirmations(this::hasConfirmedLoss);
     if (!gatewayIds.isEmpty()) {
       throw HttpError.unavailable(
@@ -64,16 +57,14 @@ record GatewayFence(DirectoryClient directory, ApiRequest request, NamespaceReco
         SuspendNamespace.newBuilder()
             .setNamespace(namespace.getName())
             .setSuspensionId(suspensionId);
-    DirectoryCalls.executeOrThrow(
-        directory, request.createCommand().setSuspendNamespace(suspension));
+    declaration.execute(command -> command.setSuspendNamespace(suspension));
     List<String> gatewayIds =
-        awaitConfirmations(
-            gateway ->
-                gateway.getSuspensionIdsList().contains(suspensionId) || hasConfirmedLoss(gateway));
+        awaitConfirmations(gateway ->
+            gateway.getSuspensionIdsList().contains(suspensionId) || hasConfirmedLoss(gateway));
     if (!gatewayIds.isEmpty()) {
-      DirectoryCalls.executeOrThrow(
-          directory, request.createCommand().setSuspendNamespace(suspension.setCancel(true)));
-      List<String> silentIds = directory.getCompleteClusterView().getSilentGatewayIdsList();
+      declaration.execute(command -> command.setSuspendNamespace(suspension.setCancel(true)));
+      List<String> silentIds =
+          declaration.directory().getCompleteClusterView().getSilentGatewayIdsList();
       throw silentIds.isEmpty()
           ? HttpError.refused(
               "namespace %s is not declared lost: a member has reported, or gateways %s have not confirmed; repeat the command"
@@ -95,7 +86,7 @@ record GatewayFence(DirectoryClient directory, ApiRequest request, NamespaceReco
 
   private List<String> listUnconfirmedIds(Predicate<NodeHeartbeat> hasConfirmed)
       throws IOException {
-    ClusterView view = directory.getCompleteClusterView();
+    ClusterView view = declaration.directory().getCompleteClusterView();
     return Stream.concat(
             view.getSilentGatewayIdsList().stream(),
             view.getGatewaysList().stream()

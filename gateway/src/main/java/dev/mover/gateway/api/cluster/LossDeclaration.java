@@ -10,6 +10,7 @@ import dev.mover.gateway.api.cluster.LossView.ResourceLoss;
 import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.DirectoryCommand;
+import dev.mover.protocol.DirectoryCommand.FinishRemoval;
 import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.ResourceRecord;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 
 /**
  * One {@code namespace declare-lost}: fences the namespace, settles each resource that has a copy
@@ -40,51 +42,37 @@ record LossDeclaration(
     NamespaceRecord namespace) {
   private static final int CONCURRENCY = 64;
 
-  @FunctionalInterface
-  private interface ResourceAction {
-    ResourceLoss applyTo(ResourceRecord resource) throws IOException;
-  }
-
   LossView previewLoss() throws IOException {
     checkGone();
-    return applyToResources(listResources(), /* dryRun= */ true, createSettler()::predictOutcome);
+    return decideOutcomes(listResources(), /* dryRun= */ true, /* skipUnreadableCopies= */ false);
   }
 
   LossView declareLoss(boolean skipUnreadableCopies) throws IOException {
     checkGone();
     checkCoordinators();
-    GatewayFence gateways = new GatewayFence(directory, request, namespace);
+    GatewayFence gateways = new GatewayFence(this, namespace);
     gateways.checkGateways();
     // A move that the fence aborts takes its resource out of the second listing.
     Map<String, ResourceRecord> resources = listResources();
     Failpoints.reach("gateway.before-loss-declaration");
     gateways.fenceNamespace();
     resources.putAll(listResources());
-    LostResourceSettler settler = createSettler();
-    LossView report =
-        applyToResources(
-            resources,
-            /* dryRun= */ false,
-            resource -> settler.settleResource(resource.getId(), skipUnreadableCopies));
+    LossView report = decideOutcomes(resources, /* dryRun= */ false, skipUnreadableCopies);
     if (report.pendingCount() == 0) {
-      DirectoryCalls.executeOrThrow(
-          directory,
-          request
-              .createCommand()
-              .setFinishRemoval(
-                  DirectoryCommand.FinishRemoval.newBuilder().setNamespace(namespace.getName())));
+      FinishRemoval.Builder finish = FinishRemoval.newBuilder().setNamespace(namespace.getName());
+      execute(command -> command.setFinishRemoval(finish));
     }
     return report;
   }
 
-  private LostResourceSettler createSettler() throws IOException {
-    return new LostResourceSettler(
-        directory, topology, coordinators, request, namespace.getName(), topology.refresh());
+  void execute(UnaryOperator<DirectoryCommand.Builder> operation) throws IOException {
+    DirectoryCalls.executeOrThrow(directory, operation.apply(request.createCommand()));
   }
 
-  private LossView applyToResources(
-      Map<String, ResourceRecord> resources, boolean dryRun, ResourceAction action)
+  private LossView decideOutcomes(
+      Map<String, ResourceRecord> resources, boolean dryRun, boolean skipUnreadableCopies)
       throws IOException {
+    LostResourceSettler settler = new LostResourceSettler(this);
     Map<String, ResourceLoss> losses = new ConcurrentHashMap<>();
     List<String> unreadNames =
         new ArrayList<>(
@@ -100,7 +88,11 @@ record LossDeclaration(
             if (!unreadNames.isEmpty()) {
               throw HttpError.refused(Namespaces.describeUnread(unreadNames));
             }
-            losses.put(resource.getId(), action.applyTo(resource));
+            losses.put(
+                resource.getId(),
+                dryRun
+                    ? settler.predictOutcome(resource)
+                    : settler.settleResource(resource.getId(), skipUnreadableCopies));
           } catch (HttpError | RpcException e) {
             losses.put(
                 resource.getId(),
@@ -167,11 +159,10 @@ record LossDeclaration(
     }
     Optional<String> refusal =
         new MemberProbe(topology.getClient(namespace.getName()).getRpcClient(), namespace)
-            .findRunningMember(
-                () ->
-                    directory.getClusterView().getNamespacesList().stream()
-                        .flatMap(status -> status.getReportsList().stream())
-                        .toList());
+            .findRunningMember(() ->
+                directory.getClusterView().getNamespacesList().stream()
+                    .flatMap(status -> status.getReportsList().stream())
+                    .toList());
     if (refusal.isPresent()) {
       throw HttpError.refused(refusal.get());
     }

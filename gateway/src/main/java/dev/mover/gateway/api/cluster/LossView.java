@@ -1,5 +1,6 @@
 package dev.mover.gateway.api.cluster;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.mover.gateway.api.resource.ResourceView;
 import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.Route;
@@ -36,33 +37,26 @@ record LossView(
    *     present, and later ones may be lost. It is null if no such time is recorded
    */
   record ResourceLoss(
-      String name,
-      String kind,
-      Outcome outcome,
-      @Nullable Long copiedAtMillis,
-      @Nullable Long ageMillis,
-      String detail) {
+      String name, String kind, Outcome outcome, @Nullable Long copiedAtMillis, String detail) {
     static ResourceLoss of(ResourceRecord resource, Outcome outcome, String detail) {
-      return of(resource, outcome, null, detail);
+      String kind = ResourceView.formatKind(resource.getSpec().getKind());
+      return new ResourceLoss(resource.getName(), kind, outcome, null, detail);
     }
 
     static ResourceLoss ofRecovered(ResourceRecord resource, Route copy, long copiedAtMillis) {
       String detail =
           "from the copy with epoch %d in %s".formatted(copy.getEpoch(), copy.getNamespace());
+      ResourceLoss loss = of(resource, Outcome.RECOVERED, detail);
       return Resources.isRecordedTime(resource, copiedAtMillis)
-          ? of(resource, Outcome.RECOVERED, copiedAtMillis, detail)
-          : of(resource, Outcome.RECOVERED, detail + ", whose age is unknown");
+          ? new ResourceLoss(loss.name, loss.kind, loss.outcome, copiedAtMillis, detail)
+          : loss.appendDetail(", whose age is unknown");
     }
 
     static ResourceLoss fromRecord(SettledResource record) {
       Long copiedAtMillis = record.hasCopiedAtMillis() ? record.getCopiedAtMillis() : null;
+      Outcome outcome = Outcome.valueOf(record.getOutcome());
       return new ResourceLoss(
-          record.getName(),
-          record.getKind(),
-          Outcome.valueOf(record.getOutcome()),
-          copiedAtMillis,
-          copiedAtMillis == null ? null : computeAgeMillis(copiedAtMillis),
-          record.getDetail());
+          record.getName(), record.getKind(), outcome, copiedAtMillis, record.getDetail());
     }
 
     SettledResource toRecord(String resourceId) {
@@ -79,20 +73,16 @@ record LossView(
       return record.build();
     }
 
-    ResourceLoss markClosed() {
-      String advice = "; it is deleted or closed, and is kept until that command is repeated";
-      return new ResourceLoss(name, kind, outcome, copiedAtMillis, ageMillis, detail + advice);
+    ResourceLoss appendDetail(String suffix) {
+      return new ResourceLoss(name, kind, outcome, copiedAtMillis, detail + suffix);
     }
 
-    private static ResourceLoss of(
-        ResourceRecord resource, Outcome outcome, @Nullable Long copiedAtMillis, String detail) {
-      return new ResourceLoss(
-          resource.getName(),
-          ResourceView.formatKind(resource.getSpec().getKind()),
-          outcome,
-          copiedAtMillis,
-          copiedAtMillis == null ? null : computeAgeMillis(copiedAtMillis),
-          detail);
+    /** Rounds up to whole seconds. */
+    @JsonProperty
+    @Nullable Long getAgeMillis() {
+      return copiedAtMillis == null
+          ? null
+          : Math.ceilDiv(Math.max(0, System.currentTimeMillis() - copiedAtMillis), 1000) * 1000;
     }
   }
 
@@ -107,11 +97,6 @@ record LossView(
         losses.stream()
             .sorted(Comparator.comparing(ResourceLoss::outcome).thenComparing(ResourceLoss::name))
             .toList());
-  }
-
-  /** Rounds up to whole seconds. */
-  private static long computeAgeMillis(long timeMillis) {
-    return Math.ceilDiv(Math.max(0, System.currentTimeMillis() - timeMillis), 1000) * 1000;
   }
 
   private static long countOutcome(Collection<ResourceLoss> losses, Outcome outcome) {

@@ -1,20 +1,17 @@
 package dev.mover.gateway.api.cluster;
 
 import dev.mover.directory.DirectoryClient;
-import dev.mover.gateway.api.client.Coordinators;
-import dev.mover.gateway.api.client.DirectoryCalls;
 import dev.mover.gateway.api.cluster.LossView.Outcome;
 import dev.mover.gateway.api.cluster.LossView.ResourceLoss;
 import dev.mover.gateway.api.move.MoveView;
-import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.api.request.LongPoll;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.ClusterView;
-import dev.mover.protocol.CopyIds;
+import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyLocation;
 import dev.mover.protocol.CopyRecord;
-import dev.mover.protocol.DirectoryCommand;
-import dev.mover.protocol.DirectoryQuery;
+import dev.mover.protocol.DirectoryCommand.DropLostCopies;
+import dev.mover.protocol.DirectoryCommand.RecoverResource;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.LiveMovesRequest;
@@ -28,7 +25,6 @@ import dev.mover.protocol.directory.Placement;
 import dev.mover.protocol.directory.Resources;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.protocol.namespace.ReclaimRules;
-import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.RandomIds;
 import java.io.IOException;
@@ -50,26 +46,17 @@ final class LostResourceSettler {
   /** Longer than the default drain.stallTimeout, after which a recovery aborts with its cause. */
   private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(3);
 
+  private final LossDeclaration declaration;
   private final DirectoryClient directory;
-  private final NamespaceLocator locator;
-  private final Coordinators coordinators;
-  private final ApiRequest request;
   private final String namespace;
   private final Set<String> survivingNamespaces;
   private final Placement placement;
 
-  LostResourceSettler(
-      DirectoryClient directory,
-      NamespaceLocator locator,
-      Coordinators coordinators,
-      ApiRequest request,
-      String namespace,
-      ClusterView cluster) {
-    this.directory = directory;
-    this.locator = locator;
-    this.coordinators = coordinators;
-    this.request = request;
-    this.namespace = namespace;
+  LostResourceSettler(LossDeclaration declaration) throws IOException {
+    this.declaration = declaration;
+    directory = declaration.directory();
+    namespace = declaration.namespace().getName();
+    ClusterView cluster = declaration.topology().refresh();
     survivingNamespaces =
         cluster.getNamespacesList().stream()
             .map(NamespaceStatus::getRecord)
@@ -110,16 +97,13 @@ final class LostResourceSettler {
     }
     ResourceLoss loss =
         isRoutedHere(resource) ? describeLoss(resource) : describeSurvivor(resource);
-    DirectoryCalls.executeOrThrow(
-        directory,
-        request
-            .createCommand()
-            .setDropLostCopies(
-                DirectoryCommand.DropLostCopies.newBuilder()
-                    .setNamespace(namespace)
-                    .setResourceId(resourceId)
-                    .setAbandonOldCopies(skipUnreadableCopies)
-                    .setSettlement(loss.toRecord(resourceId))));
+    DropLostCopies.Builder drop =
+        DropLostCopies.newBuilder()
+            .setNamespace(namespace)
+            .setResourceId(resourceId)
+            .setAbandonOldCopies(skipUnreadableCopies)
+            .setSettlement(loss.toRecord(resourceId));
+    declaration.execute(command -> command.setDropLostCopies(drop));
     return loss;
   }
 
@@ -128,14 +112,13 @@ final class LostResourceSettler {
     for (CopyLocation oldCopy : listOldCopies(resource)) {
       // Fails at once if that namespace is down too, which does not make its copy unreadable.
       var _ = readCopy(resource, oldCopy.getRoute());
-      DirectoryCommand.RecoverResource.Builder recovery =
-          DirectoryCommand.RecoverResource.newBuilder()
+      RecoverResource.Builder recovery =
+          RecoverResource.newBuilder()
               .setMoveId(RandomIds.generateId())
               .setResourceId(resource.getId())
               .setOldEpoch(oldCopy.getRoute().getEpoch())
               .setDestination(chooseDestination(resource.getName(), getMove(oldCopy.getMoveId())));
-      DirectoryCalls.executeOrThrow(
-          directory, request.createCommand().setRecoverResource(recovery));
+      declaration.execute(command -> command.setRecoverResource(recovery));
       MoveRecord move = awaitMove(recovery.getMoveId());
       if (move.getCommitted()) {
         return;
@@ -162,7 +145,8 @@ final class LostResourceSettler {
             .setDepth(InspectRequest.Depth.CONTENT)
             .build();
     InspectResponse response =
-        locator
+        declaration
+            .topology()
             .getClient(route.getNamespace())
             .call(StorageMethods.INSPECT, inspection, INSPECTION_TIMEOUT);
     return ReclaimRules.isUnreadable(response.getRecord(), response.getReportsList());
@@ -203,7 +187,10 @@ final class LostResourceSettler {
           CopyRecord destination = readCopy(resource, move.getDestination());
           if (destination.getRecovered()) {
             ResourceLoss loss = describeRecovery(resource, move);
-            return destination.getAttributes().getClosed() ? loss.markClosed() : loss;
+            return destination.getAttributes().getClosed()
+                ? loss.appendDetail(
+                    "; it is deleted or closed, and is kept until that command is repeated")
+                : loss;
           }
         }
       }
@@ -254,7 +241,8 @@ final class LostResourceSettler {
       }
       LiveMovesRequest.Builder filter =
           LiveMovesRequest.newBuilder().setSourceNamespace(move.getSource().getNamespace());
-      MoveView progress = MoveView.of(move, coordinators.fetchLiveMoves(filter.build()));
+      MoveView progress =
+          MoveView.of(move, declaration.coordinators().fetchLiveMoves(filter.build()));
       if (progress.transferredBytes() <= transferredBytes) {
         throw HttpError.unavailable(
             "move %s makes no progress: %s"
@@ -271,10 +259,9 @@ final class LostResourceSettler {
     return placement
         .chooseNamespace(
             name, previousMove.getProgress().getTotalBytes(), survivingNamespaces::contains)
-        .orElseThrow(
-            () ->
-                HttpError.refused(
-                    "no open namespace has space for the recovered copy, and the labels that placement rules require; open, label or add one"));
+        .orElseThrow(() ->
+            HttpError.refused(
+                "no open namespace has space for the recovered copy, and the labels that placement rules require; open, label or add one"));
   }
 
   private boolean isRoutedHere(ResourceRecord resource) {
@@ -299,16 +286,11 @@ final class LostResourceSettler {
   }
 
   private ResourceRecord readResource(String id) throws IOException {
-    DirectoryQuery.Ids.Builder ids = DirectoryQuery.Ids.newBuilder().addIds(id);
-    return directory.query(DirectoryQuery.newBuilder().setResourceIds(ids).build()).getResources(0);
+    return directory.findResource(id).orElseThrow();
   }
 
   private CopyRecord readCopy(ResourceRecord resource, Route route) throws IOException {
-    CopyIds ids =
-        CopyIds.newBuilder().addIds(Copies.createId(resource.getId(), route.getEpoch())).build();
-    return locator
-        .getClient(route.getNamespace())
-        .call(StorageMethods.GET_COPIES, ids, READ_TIMEOUT)
-        .getRecords(0);
+    CopyId id = Copies.createId(resource.getId(), route.getEpoch());
+    return declaration.topology().readCopy(route.getNamespace(), id, READ_TIMEOUT);
   }
 }

@@ -18,7 +18,6 @@ import dev.mover.git.proto.RepackRequest;
 import dev.mover.git.wire.GitRequests;
 import dev.mover.protocol.CopyLocation;
 import dev.mover.protocol.CopyState;
-import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.ReplicaReport;
@@ -169,14 +168,8 @@ public record RepackRoutes(
     boolean listsCopies = request.parameters().getBooleanOrDefault("remainingCopies", false);
     ResourceRecord resource =
         directory
-            .query(
-                DirectoryQuery.newBuilder()
-                    .setResourceIds(DirectoryQuery.Ids.newBuilder().addIds(id))
-                    .build())
-            .getResourcesList()
-            .stream()
+            .findResource(id)
             .filter(Resources::isLive)
-            .findAny()
             .orElseThrow(() -> HttpError.notFound("no repository has the id " + id));
     InspectResponse current = inspectCopy(id, resource.getRoute());
     List<String> pendingReplicas =
@@ -226,11 +219,10 @@ public record RepackRoutes(
       InspectResponse copy, Predicate<ReplicaReport> condition) {
     return copy.getReportsList().stream()
         .filter(condition)
-        .map(
-            report ->
-                report.getCondition() == ReplicaReport.Condition.INTACT
-                    ? report.getNodeId()
-                    : "%s (%s)".formatted(report.getNodeId(), report.getCondition()))
+        .map(report ->
+            report.getCondition() == ReplicaReport.Condition.INTACT
+                ? report.getNodeId()
+                : "%s (%s)".formatted(report.getNodeId(), report.getCondition()))
         .toList();
   }
 

@@ -9,7 +9,6 @@ import dev.mover.gateway.api.request.ApiRequest;
 import dev.mover.gateway.api.request.ApiRoute;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.gateway.routing.Router;
-import dev.mover.protocol.CopyIds;
 import dev.mover.protocol.CopyLocation;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DirectoryCommand;
@@ -19,7 +18,6 @@ import dev.mover.protocol.ResourceRecord;
 import dev.mover.protocol.directory.Resources;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.RpcException;
-import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.AccessException;
 import java.io.IOException;
@@ -132,13 +130,13 @@ public record ResourceRenamer(DirectoryClient directory, Topology namespaces, Ro
           || !Resources.isSealedBefore(location, currentEpoch)) {
         continue;
       }
-      CopyIds ids = CopyIds.newBuilder().addIds(Copies.createId(resource.getId(), epoch)).build();
+
       try {
         CopyRecord copy =
-            namespaces
-                .getClient(location.getRoute().getNamespace())
-                .call(StorageMethods.GET_COPIES, ids, RECORD_TIMEOUT)
-                .getRecords(0);
+            namespaces.readCopy(
+                location.getRoute().getNamespace(),
+                Copies.createId(resource.getId(), epoch),
+                RECORD_TIMEOUT);
         if (copy.hasSuccessor() && !copy.getAttributes().getName().isEmpty()) {
           namesByEpoch.put(epoch, copy.getAttributes().getName());
         }

@@ -15,7 +15,6 @@ import dev.mover.gateway.routing.Router;
 import dev.mover.git.proto.Author;
 import dev.mover.git.wire.GitRequests;
 import dev.mover.protocol.Attributes;
-import dev.mover.protocol.CopyIds;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.ResourceKind;
@@ -27,7 +26,6 @@ import dev.mover.protocol.namespace.Admission;
 import dev.mover.protocol.routing.FailureReason;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.service.NamespaceLocator;
-import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.AccessException;
 import dev.mover.volume.BlockRead;
@@ -201,13 +199,7 @@ public final class ResourceWriteRoutes {
       return resource;
     }
     CopyRecord copy =
-        namespaces
-            .getClient(resource.getRoute().getNamespace())
-            .call(
-                StorageMethods.GET_COPIES,
-                CopyIds.newBuilder().addIds(written.getId()).build(),
-                RECORD_TIMEOUT)
-            .getRecords(0);
+        namespaces.readCopy(resource.getRoute().getNamespace(), written.getId(), RECORD_TIMEOUT);
     Optional<DirectoryCommand.SetClosed> hint = Resources.findClosedHintRepair(resource, copy);
     return hint.isPresent() ? sendHint(request, hint.get()) : resource;
   }

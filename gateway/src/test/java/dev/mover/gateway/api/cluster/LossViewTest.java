@@ -29,7 +29,7 @@ final class LossViewTest {
 
     assertThat(loss.outcome()).isEqualTo(Outcome.RECOVERED);
     assertThat(loss.copiedAtMillis()).isNull();
-    assertThat(loss.ageMillis()).isNull();
+    assertThat(loss.getAgeMillis()).isNull();
     assertThat(loss.detail()).endsWith("in ns-2, whose age is unknown");
   }
 

@@ -48,7 +48,7 @@ import java.util.stream.Gatherers;
  * a STAGING fork as created        FinishFork, or SetRecoveryFence if it lacks the fork point
  * no longer a current copy         SetRecoveryFence
  * a closed copy                    SetRecoveryFence until the directory has the history number
- * nothing: it does not answer      SetRecoveryFence if any other namespace has a later copy
+ * nothing: it does not answer      SetRecoveryFence if it is closed, or another namespace has had a later one
  * </pre>
  *
  * <p>The group serves once the log has a {@link SealCheck}, which follows every SetRecoveryFence.
@@ -308,6 +308,11 @@ public final class NamespaceReconciler {
    * Reads every namespace that the latest backup of the directory lists. Throws unless all answer.
    */
   private void compareWithNamespaces() throws IOException {
+    // The directory may yet accept the report of a Purge that the log has lost.
+    for (CopyRecord copy :
+        listCopies(copy -> Copies.isCurrent(copy) && copy.getAttributes().getClosed())) {
+      fenceCopy(copy);
+    }
     Map<String, List<CopyRecord>> copiesByResourceId =
         listCopies(copy -> Copies.precedesRetirement(copy) && !copy.hasSuccessor()).stream()
             .collect(Collectors.groupingBy(copy -> copy.getId().getResourceId()));

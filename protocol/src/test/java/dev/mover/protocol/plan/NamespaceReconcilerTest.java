@@ -1,6 +1,7 @@
 package dev.mover.protocol.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.CopyRecord;
@@ -24,14 +25,16 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** ns-1 loses entries. The simulator covers the orders in which several groups do. */
 final class NamespaceReconcilerTest {
   private final ScriptedCluster cluster = ScriptedCluster.createWithResource();
+  private boolean isDirectoryDown;
   private final Runnable rollBack = cluster.saveNamespace("ns-1");
 
   @Test
-  void holdsACopyThatLostItsSealUntilTheGroupCanSupersedeIt() throws IOException {
+  void fencesACopyThatLostItsSealUntilTheGroupCanSupersedeIt() throws IOException {
     moveResource();
     rollBack.run();
     cluster.featureLevel = FeatureLevel.RELEASE_0_3;
@@ -60,7 +63,7 @@ final class NamespaceReconcilerTest {
   }
 
   @Test
-  void restoresTheEpochFloorThatFencesThePinOfALostMove() throws IOException {
+  void raisesTheEpochFloorThatFencesThePinOfALostMove() throws IOException {
     cluster.updateDirectory(command -> command.getRecordReconciliationBuilder().setEpochFloor(9));
     reconcileCopies();
 
@@ -84,7 +87,7 @@ final class NamespaceReconcilerTest {
   }
 
   @Test
-  void purgeKeepsAHeldCopy() {
+  void purgeKeepsAFencedCopy() {
     cluster.writeFirstCopy(true);
     cluster.updateFirstCopy(command -> command.getSetRecoveryFenceBuilder().setMoveEpoch(2));
 
@@ -140,6 +143,24 @@ final class NamespaceReconcilerTest {
   }
 
   @Test
+  void closedCopyAcceptsNoWriteWhileTheDirectoryMayAcceptADelayedReport() throws IOException {
+    cluster.writeFirstCopy(true);
+
+    assertDelayedReportHidesNoWrite(cluster.saveNamespace("ns-1"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "delayed-purge-report-unlists-copy",
+      withExceptions = AssertionError.class)
+  void copyThatLostItsCloseAcceptsNoWriteWhileTheDirectoryMayAcceptADelayedReport()
+      throws IOException {
+    cluster.writeFirstCopy(true);
+
+    assertDelayedReportHidesNoWrite(rollBack);
+  }
+
+  @Test
   void purgeThatSurvivesARecoveryIsRecorded() throws IOException {
     cluster.writeFirstCopy(true);
     assertThat(cluster.runSweep(createSweep(), 4)).endsWith("PURGE");
@@ -165,14 +186,32 @@ final class NamespaceReconcilerTest {
     assertThat(getCopy().getState()).isEqualTo(CopyState.ACTIVE);
   }
 
+  /** The namespace loses a Purge, and serves before the directory learns of either. */
+  private void assertDelayedReportHidesNoWrite(Runnable loseEntries) {
+    SweepProcedure sweep = createSweep();
+    assertThat(cluster.runSweep(sweep, 5)).endsWith("PURGE", "INSPECT");
+    loseEntries.run();
+    NamespaceCommand.Builder backup = NamespaceCommand.newBuilder();
+    backup.getStoreBackupBuilder().getConfigurationBuilder().setDirectoryId("a");
+    cluster.getNamespace("ns-1").apply(backup.build());
+    isDirectoryDown = true;
+    assertThatIOException().isThrownBy(this::reconcileCopies);
+    assertThat(cluster.getNamespace("ns-1").getSealCheck().getRebuildCount()).isOne();
+
+    cluster.runSweep(sweep);
+
+    assertThat(Resources.isLive(cluster.getResource()) || Admission.hasRecoveryFence(getCopy()))
+        .as("the copy is listed, or accepts no write")
+        .isTrue();
+  }
+
   private void registerHistory() {
-    cluster.updateDirectory(
-        command ->
-            command
-                .getRegisterNamespaceBuilder()
-                .setNamespace("ns-1")
-                .addMembers(NodeAddress.getDefaultInstance())
-                .setHistoryNumber(1));
+    cluster.updateDirectory(command ->
+        command
+            .getRegisterNamespaceBuilder()
+            .setNamespace("ns-1")
+            .addMembers(NodeAddress.getDefaultInstance())
+            .setHistoryNumber(1));
   }
 
   private MoveRecord moveResource() {
@@ -215,7 +254,10 @@ final class NamespaceReconcilerTest {
     }
 
     @Override
-    public DirectoryPage queryDirectory(DirectoryQuery query) {
+    public DirectoryPage queryDirectory(DirectoryQuery query) throws IOException {
+      if (isDirectoryDown) {
+        throw new IOException("the directory does not answer");
+      }
       return cluster.queryDirectory(query);
     }
 

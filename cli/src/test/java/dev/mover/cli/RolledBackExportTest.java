@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Exports of a repository whose group has lost a write that added no object. */
 final class RolledBackExportTest {
@@ -210,6 +211,21 @@ final class RolledBackExportTest {
     runScript(work, "git commit --allow-empty -m second; git push " + url + " trunk");
     assertThat(exportRepository()).doesNotContain("warning");
     runScript(work, "git commit --allow-empty -m third; git push " + url + " trunk");
+    runner.runJson("move start " + name + " --to ns-2 --wait");
+
+    assertThat(runner.runJson(command).toString()).contains("changed in mover and kept");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "repeated-restore-false-head-conflict",
+      withExceptions = AssertionError.class)
+  void repeatedRestoreKeepsALaterHeadAfterAMove() throws Exception {
+    runGit(work, "push " + url + " trunk:refs/heads/second trunk:refs/heads/third");
+    String command = importOwnExport();
+    runner.runJson("repo set-head " + name + " second");
+    assertThat(exportRepository()).doesNotContain("warning");
+    runner.runJson("repo set-head " + name + " third");
     runner.runJson("move start " + name + " --to ns-2 --wait");
 
     assertThat(runner.runJson(command).toString()).contains("changed in mover and kept");

@@ -2,6 +2,7 @@ package dev.mover.cli.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,20 @@ public record ReflogClient(ApiClient client, String name, String id) {
 
   public void visitNewestFirst(EntryVisitor visitor) throws IOException {
     visitBefore(Long.MAX_VALUE, FIRST_PAGE_SIZE, visitor);
+  }
+
+  /** Visits the newest entry first, and none that was restored from another repository. */
+  public void visitOwnEntries(EntryVisitor visitor) throws IOException {
+    try {
+      visitNewestFirst(
+          entry -> !entry.path("origin").asText().equals("RESTORE") && visitor.visitEntry(entry));
+    } catch (ApiException e) {
+      // A cluster has no reflogs until its upgrade to version 0.4.0 has ended.
+      if (e.getStatus() != HttpURLConnection.HTTP_NOT_FOUND
+          && e.getStatus() != HttpURLConnection.HTTP_CONFLICT) {
+        throw e;
+      }
+    }
   }
 
   /** Returns the newest entry whose position is below {@code endPosition}. */

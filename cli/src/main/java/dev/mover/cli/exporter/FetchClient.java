@@ -94,8 +94,8 @@ final class FetchClient {
   }
 
   /**
-   * Returns a thin pack of what {@code requestedIds} reach and {@code knownIds} do not. A
-   * repository never drops objects, so a push after {@link #listRefs} does not affect it.
+   * Returns a thin pack of what {@code requestedIds} reach and {@code knownIds} do not. Only a
+   * prune drops objects, so a push after {@link #listRefs} does not affect it.
    */
   InputStream fetchPack(Set<ObjectId> requestedIds, Set<ObjectId> knownIds) throws IOException {
     List<String> arguments = new ArrayList<>(List.of("thin-pack", "ofs-delta", "no-progress"));

@@ -9,17 +9,20 @@ import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.eclipse.jgit.lib.ObjectId;
 
 /**
  * Preserves an exported version that may be the only copy of writes that the cluster has lost.
  *
- * <p>A repository never drops an object, so a missing one proves a rollback, whatever its cause. A
- * lost write of refs alone looks like a later change, so it is assumed if the repository was
- * recovered since the export's last update, or the log of the exported copy has a new history. If
- * that history is unknown, or the repository has moved, only the refs are kept, because the
- * repository has their objects.
+ * <p>A missing object proves a rollback, whatever its cause, unless the reflog shows that the
+ * repository had it: a prune has then dropped it. A lost write of refs alone looks like a later
+ * change, so it is assumed if the repository was recovered since the export's last update, or the
+ * log of the exported copy has a new history. If that history is unknown, or the repository has
+ * moved, only the refs are kept, because the repository has their objects.
  */
 public record RollbackGuard(ExportDirectory output, Consumer<String> warnings) {
   /** Holds the repository's epoch at the export's last update. Absent for the first epoch. */
@@ -70,7 +73,7 @@ public record RollbackGuard(ExportDirectory output, Consumer<String> warnings) {
             || hasNewHistory(CopyHistory.readFrom(pendingFile), shown);
     if (!previous.equals(RefSnapshot.ABSENT)
         && ((isRecovered && !next.includes(previous))
-            || !source.hasObjects(Sets.difference(previous.collectIds(), next.collectIds())))) {
+            || hasLostObjects(source, Sets.difference(previous.collectIds(), next.collectIds())))) {
       warnings.accept(
           "%s was recovered or rolled back after its last export, which may have the only copy of later pushes; that version is kept in %s"
               .formatted(
@@ -115,6 +118,20 @@ public record RollbackGuard(ExportDirectory output, Consumer<String> warnings) {
     return exported.isKnown()
         && exported.equals(CopyHistory.findCurrent(shown))
         && getRecoveryEpoch(shown) <= exported.epoch();
+  }
+
+  private static boolean hasLostObjects(FetchClient source, Set<ObjectId> ids) throws IOException {
+    if (source.hasObjects(ids)) {
+      return false;
+    }
+    Set<ObjectId> unrecordedIds = new HashSet<>(ids);
+    source
+        .openReflog()
+        .visitOwnEntries(entry -> {
+          unrecordedIds.remove(ObjectId.fromString(entry.path("oldId").asText()));
+          return !unrecordedIds.isEmpty();
+        });
+    return !source.hasObjects(unrecordedIds);
   }
 
   private static boolean hasNewHistory(CopyHistory exported, JsonNode shown) {

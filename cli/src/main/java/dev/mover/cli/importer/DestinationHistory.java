@@ -3,13 +3,11 @@ package dev.mover.cli.importer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.mover.cli.api.ApiException;
 import dev.mover.cli.api.ReflogClient;
 import dev.mover.git.wire.PacketLines;
 import dev.mover.protocol.plan.ImportPlanner;
 import dev.mover.protocol.plan.ImportPlanner.Update;
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.Map;
@@ -63,25 +61,13 @@ record DestinationHistory(ReflogClient reflog) {
   /** Visits the updates of {@code names}, newest first, without those restored from elsewhere. */
   private void visitUpdates(Set<String> names, UpdateVisitor visitor) throws IOException {
     Set<String> remainingNames = new HashSet<>(names);
-    try {
-      reflog.visitNewestFirst(
-          entry -> {
-            if (entry.path("origin").asText().equals("RESTORE")) {
-              return false;
-            }
-            Update update = parseUpdate(entry);
-            if (remainingNames.contains(update.name()) && !visitor.visitUpdate(update)) {
-              remainingNames.remove(update.name());
-            }
-            return !remainingNames.isEmpty();
-          });
-    } catch (ApiException e) {
-      // A cluster has no reflogs until its upgrade to version 0.4.0 has ended.
-      if (e.getStatus() != HttpURLConnection.HTTP_NOT_FOUND
-          && e.getStatus() != HttpURLConnection.HTTP_CONFLICT) {
-        throw e;
+    reflog.visitOwnEntries(entry -> {
+      Update update = parseUpdate(entry);
+      if (remainingNames.contains(update.name()) && !visitor.visitUpdate(update)) {
+        remainingNames.remove(update.name());
       }
-    }
+      return !remainingNames.isEmpty();
+    });
   }
 
   private static Update parseUpdate(JsonNode entry) {

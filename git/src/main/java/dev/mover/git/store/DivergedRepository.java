@@ -39,8 +39,8 @@ import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 
 /**
- * Reads a replica as stock git would. No copy ever drops an object, so the current copy holds every
- * object of the packs that the manifest lists, and only the other objects are exported.
+ * Reads a replica as stock git would. Unless it was pruned, the current copy has every object of
+ * the packs that the manifest lists, so {@link #exportContent} has only the other objects.
  */
 record DivergedRepository(Path directory) implements DivergedReplica {
   private static final long INDEX_SIGNATURE_AND_VERSION = 0xff744f63_00000002L;
@@ -71,7 +71,8 @@ record DivergedRepository(Path directory) implements DivergedReplica {
     if (headTarget != null) {
       refs.put(Constants.HEAD, "ref: " + PacketLines.decodeText(headTarget));
     }
-    try (ForeignObjects objects = openForeignObjects(problems::add)) {
+    try (ForeignObjects objects =
+        openForeignObjects(/* opensListedPacks= */ false, problems::add)) {
       Set<String> refValues = new HashSet<>(refs.values());
       objects.findRoots().stream()
           .map(ObjectId::name)
@@ -100,8 +101,17 @@ record DivergedRepository(Path directory) implements DivergedReplica {
 
   @Override
   public void exportContent(OutputStream output) throws IOException {
-    try (ForeignObjects objects = openForeignObjects(_ -> {})) {
+    try (ForeignObjects objects = openForeignObjects(/* opensListedPacks= */ false, _ -> {})) {
       objects.writePack(output);
+    }
+  }
+
+  /** {@code selection} has the lines "want ID" and "have ID" of a fetch. */
+  @Override
+  public void exportSelection(ByteString selection, OutputStream output) throws IOException {
+    try (ForeignObjects objects = openForeignObjects(/* opensListedPacks= */ true, _ -> {})) {
+      objects.writeReachablePack(
+          parseIds(selection, "want "), parseIds(selection, "have "), output);
     }
   }
 
@@ -138,7 +148,8 @@ record DivergedRepository(Path directory) implements DivergedReplica {
                 ReachabilityFile.locate(directory)));
   }
 
-  private ForeignObjects openForeignObjects(Consumer<String> problems) throws IOException {
+  private ForeignObjects openForeignObjects(boolean opensListedPacks, Consumer<String> problems)
+      throws IOException {
     RepositoryFiles files = new RepositoryFiles(directory);
     Set<String> listedIndexes =
         Objects.requireNonNullElse(files.readManifest(), Manifest.getDefaultInstance())
@@ -148,21 +159,35 @@ record DivergedRepository(Path directory) implements DivergedReplica {
             .collect(Collectors.toSet());
     Path packDirectory = files.getPacks().getDirectory();
     List<Pack> packs = new ArrayList<>();
+    List<Pack> listedPacks = new ArrayList<>();
     for (Path file :
         DurableFiles.isDirectory(packDirectory)
             ? MoreFiles.listFiles(packDirectory)
             : List.<Path>of()) {
       String indexName = MoreFiles.getNameWithoutExtension(file) + ".idx";
-      if (!MoreFiles.getFileExtension(file).equals("pack") || listedIndexes.contains(indexName)) {
+      if (!MoreFiles.getFileExtension(file).equals("pack")) {
         continue;
       }
-      if (DurableFiles.exists(file.resolveSibling(indexName))) {
+      if (listedIndexes.contains(indexName)) {
+        if (opensListedPacks) {
+          listedPacks.add(openPack(file, file.resolveSibling(indexName)));
+        }
+      } else if (DurableFiles.exists(file.resolveSibling(indexName))) {
         packs.add(openPack(file, file.resolveSibling(indexName)));
       } else {
         problems.accept(file.getFileName() + " has no index");
       }
     }
-    return new ForeignObjects(directory.resolve(Constants.OBJECTS), packs, problems);
+    return new ForeignObjects(directory.resolve(Constants.OBJECTS), packs, listedPacks, problems);
+  }
+
+  private static List<ObjectId> parseIds(ByteString selection, String prefix) {
+    return selection
+        .toString(ISO_8859_1)
+        .lines()
+        .filter(line -> line.startsWith(prefix))
+        .map(line -> ObjectId.fromString(line.substring(prefix.length())))
+        .toList();
   }
 
   static Pack openPack(Path dataFile, Path indexFile) throws IOException {

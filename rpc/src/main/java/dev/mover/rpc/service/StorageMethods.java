@@ -11,6 +11,7 @@ import dev.mover.protocol.CopyRecords;
 import dev.mover.protocol.CountSentPiecesRequest;
 import dev.mover.protocol.ExecuteBatchRequest;
 import dev.mover.protocol.ExecuteBatchResponse;
+import dev.mover.protocol.ExportSelection;
 import dev.mover.protocol.HandoverRequest;
 import dev.mover.protocol.InspectBatchRequest;
 import dev.mover.protocol.InspectBatchResponse;
@@ -141,6 +142,10 @@ public final class StorageMethods {
   /** Served by any member, for its own replica. The kind of resource encodes the body. */
   public static final RpcMethod<CopyId, Empty> EXPORT_DIVERGED =
       new RpcMethod<>("storage.exportDiverged", CopyId.parser(), Empty.parser());
+
+  /** Like {@link #EXPORT_DIVERGED}. Needs release 0.4.0. */
+  public static final RpcMethod<ExportSelection, Empty> EXPORT_DIVERGED_SELECTION =
+      new RpcMethod<>("storage.exportDivergedSelection", ExportSelection.parser(), Empty.parser());
 
   private StorageMethods() {}
 }

@@ -10,7 +10,7 @@ import dev.mover.protocol.CopyId;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.namespace.Copies;
 import dev.mover.rpc.RpcException;
-import dev.mover.rpc.RpcMethod;
+import dev.mover.rpc.server.RpcExchange;
 import dev.mover.rpc.server.RpcServer;
 import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.failure.Failpoints;
@@ -41,11 +41,23 @@ public final class DivergenceService {
   }
 
   public void registerMethods(RpcServer server) {
-    registerReader(
-        server,
+    server.registerStreaming(
         StorageMethods.LIST_DIVERGED,
-        (files, body) -> files.listEntries(entry -> entry.writeDelimitedTo(body)));
-    registerReader(server, StorageMethods.EXPORT_DIVERGED, DivergedReplica::exportContent);
+        (id, exchange) ->
+            serveReplica(
+                id,
+                exchange,
+                (files, body) -> files.listEntries(entry -> entry.writeDelimitedTo(body))));
+    server.registerStreaming(
+        StorageMethods.EXPORT_DIVERGED,
+        (id, exchange) -> serveReplica(id, exchange, DivergedReplica::exportContent));
+    server.registerStreaming(
+        StorageMethods.EXPORT_DIVERGED_SELECTION,
+        (request, exchange) ->
+            serveReplica(
+                request.getCopy(),
+                exchange,
+                (files, body) -> files.exportSelection(request.getSelection(), body)));
   }
 
   /**
@@ -82,24 +94,20 @@ public final class DivergenceService {
     return ByteString.copyFrom(fingerprint.hash().asBytes());
   }
 
-  private void registerReader(
-      RpcServer server, RpcMethod<CopyId, Empty> method, ReplicaReader reader) {
-    server.registerStreaming(
-        method,
-        (id, exchange) -> {
-          try {
-            Replica replica = replicas.getReplica(id);
-            if (replica.getRecord().getState() != CopyState.DIVERGED) {
-              throw new IOException("its state is " + replica.getRecord().getState());
-            }
-            exchange.respond(Empty.getDefaultInstance());
-            reader.writeResponse(replica.openDivergedFiles(), exchange.getResponseBody());
-          } catch (IOException e) {
-            throw new RpcException(
-                RpcException.Status.INVALID,
-                "cannot read the diverged copy " + Copies.formatId(id) + ": " + e.getMessage());
-          }
-        });
+  private void serveReplica(CopyId id, RpcExchange<Empty> exchange, ReplicaReader reader)
+      throws RpcException {
+    try {
+      Replica replica = replicas.getReplica(id);
+      if (replica.getRecord().getState() != CopyState.DIVERGED) {
+        throw new IOException("its state is " + replica.getRecord().getState());
+      }
+      exchange.respond(Empty.getDefaultInstance());
+      reader.writeResponse(replica.openDivergedFiles(), exchange.getResponseBody());
+    } catch (IOException e) {
+      throw new RpcException(
+          RpcException.Status.INVALID,
+          "cannot read the diverged copy " + Copies.formatId(id) + ": " + e.getMessage());
+    }
   }
 
   static List<Path> listPaths(Path directory) throws IOException {

@@ -1,6 +1,7 @@
 package dev.mover.storage.spi;
 
 import com.google.common.hash.Hasher;
+import com.google.protobuf.ByteString;
 import dev.mover.protocol.DivergedEntry;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -25,6 +26,12 @@ public interface DivergedReplica {
    * Writes the content that saving the replica needs. The kind of resource defines the encoding.
    */
   void exportContent(OutputStream output) throws IOException;
+
+  /**
+   * Like {@link #exportContent}, for a current copy that may have dropped content of this one.
+   * {@code selection} says what it has, and what is to be saved.
+   */
+  void exportSelection(ByteString selection, OutputStream output) throws IOException;
 
   /**
    * Serves the content that had the {@code sealed} digest. Returns empty if that cannot be derived

@@ -114,6 +114,12 @@ record DivergedVolume(Path directory, VolumeGeometry geometry, ChunkHasher chunk
     }
   }
 
+  /** A volume is saved as a new one, which shares nothing with the current copy. */
+  @Override
+  public void exportSelection(ByteString selection, OutputStream output) throws IOException {
+    exportContent(output);
+  }
+
   @Override
   public void exportContent(OutputStream output) throws IOException {
     Path file = directory.resolve(VolumeFiles.DATA_FILE);

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
 import dev.mover.gateway.http.HttpError;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyId;
@@ -13,6 +15,7 @@ import dev.mover.protocol.CopyIds;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.CopyState;
 import dev.mover.protocol.DivergedEntry;
+import dev.mover.protocol.ExportSelection;
 import dev.mover.protocol.InspectRequest;
 import dev.mover.protocol.InspectResponse;
 import dev.mover.protocol.MoveRecord;
@@ -87,10 +90,8 @@ record DivergedCopy(MoveRecord move, InspectResponse inspection, NamespaceLocato
   List<ReplicaReport> listAbsentMismatches() {
     Set<String> storingNodeIds =
         getReports().stream()
-            .filter(
-                report ->
-                    hasFiles(report)
-                        || report.getCondition() == ReplicaReport.Condition.UNREACHABLE)
+            .filter(report ->
+                hasFiles(report) || report.getCondition() == ReplicaReport.Condition.UNREACHABLE)
             .map(ReplicaReport::getNodeId)
             .collect(Collectors.toSet());
     return listMismatches().stream()
@@ -154,7 +155,7 @@ record DivergedCopy(MoveRecord move, InspectResponse inspection, NamespaceLocato
   }
 
   void listEntries(ReplicaReport replica, Consumer<DivergedEntry> consumer) throws IOException {
-    try (RpcCall<Empty> call = openCall(replica, StorageMethods.LIST_DIVERGED)) {
+    try (RpcCall<Empty> call = openCall(replica, StorageMethods.LIST_DIVERGED, getId())) {
       InputStream body = new BufferedInputStream(call.getResponseBody());
       for (DivergedEntry entry; (entry = DivergedEntry.parseDelimitedFrom(body)) != null; ) {
         consumer.accept(entry);
@@ -166,7 +167,14 @@ record DivergedCopy(MoveRecord move, InspectResponse inspection, NamespaceLocato
 
   /** Returns a call whose response body is the replica's export. The caller closes it. */
   RpcCall<Empty> openExport(ReplicaReport replica) throws IOException {
-    return openCall(replica, StorageMethods.EXPORT_DIVERGED);
+    return openCall(replica, StorageMethods.EXPORT_DIVERGED, getId());
+  }
+
+  RpcCall<Empty> openExport(ReplicaReport replica, ByteString selection) throws IOException {
+    return openCall(
+        replica,
+        StorageMethods.EXPORT_DIVERGED_SELECTION,
+        ExportSelection.newBuilder().setCopy(getId()).setSelection(selection).build());
   }
 
   /** Deletes and unlinks the copy, unless a replica has changed since the inspection. */
@@ -194,18 +202,17 @@ record DivergedCopy(MoveRecord move, InspectResponse inspection, NamespaceLocato
     return namespaces.getClient(move.getSource().getNamespace());
   }
 
-  private RpcCall<Empty> openCall(ReplicaReport replica, RpcMethod<CopyId, Empty> method)
-      throws IOException {
+  private <Q extends MessageLite> RpcCall<Empty> openCall(
+      ReplicaReport replica, RpcMethod<Q, Empty> method, Q request) throws IOException {
     NodeAddress member =
         namespaces.getMembers(move.getSource().getNamespace()).stream()
             .filter(node -> node.getNodeId().equals(replica.getNodeId()))
             .findAny()
-            .orElseThrow(
-                () ->
-                    HttpError.unavailable(
-                        "the address of node " + replica.getNodeId() + " is not known yet"));
+            .orElseThrow(() ->
+                HttpError.unavailable(
+                    "the address of node " + replica.getNodeId() + " is not known yet"));
     RpcCall<Empty> call =
-        getSourceClient().getRpcClient().open(member.getAddress(), method, getId(), BULK_TIMEOUT);
+        getSourceClient().getRpcClient().open(member.getAddress(), method, request, BULK_TIMEOUT);
     try {
       call.awaitResponse();
       return call;

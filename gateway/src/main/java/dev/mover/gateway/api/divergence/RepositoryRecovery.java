@@ -28,10 +28,12 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -54,6 +56,11 @@ record RepositoryRecovery(
     implements ReplicaRecovery {
   private static final Author AUTHOR =
       Author.newBuilder().setSubject("move resolve").setIsAdmin(true).setSkipsPolicy(true).build();
+  private static final String DELIMITER_PACKET = "0001";
+
+  /** Fewer only make the pack larger. */
+  private static final int MAX_HAVE_COUNT = 10_000;
+
   private static final Duration TRANSFER_ALLOWANCE = Duration.ofHours(1);
   private static final Pattern ADVERTISED_REF = Pattern.compile("([0-9a-f]{40}) (refs/[^\0]+)");
 
@@ -108,20 +115,38 @@ record RepositoryRecovery(
   public Optional<SavedView> saveReplica(ReplicaReport replica) throws IOException {
     Map<String, String> refs = readRefs(copy, replica, _ -> {});
     refs.entrySet()
-        .removeIf(
-            ref ->
-                !ObjectId.isId(ref.getValue())
-                    || ref.getValue().equals(baselineRefs.get(ref.getKey())));
+        .removeIf(ref ->
+            !ObjectId.isId(ref.getValue())
+                || ref.getValue().equals(baselineRefs.get(ref.getKey())));
     if (refs.isEmpty()) {
       return Optional.empty();
     }
     String prefix = "refs/diverged/" + copy.computeFingerprint() + "/" + replica.getNodeId() + "/";
+    try {
+      pushRefs(replica, prefix, refs, ByteString.EMPTY);
+    } catch (HttpError _) {
+      // A prune may have dropped what the refs reach. Any other refusal is repeated.
+      pushRefs(replica, prefix, refs, negotiateSelection(refs.values()));
+    }
+    return Optional.of(new SavedView(replica.getNodeId(), prefix + "*"));
+  }
+
+  /**
+   * With an empty {@code selection}, it sends only the objects that other programs have written.
+   */
+  private void pushRefs(
+      ReplicaReport replica, String prefix, Map<String, String> refs, ByteString selection)
+      throws IOException {
     ByteString outcome =
-        sendPush(
-            output -> {
-              writeCommands(prefix, refs, output);
-              writePack(replica, output);
-            });
+        sendPush(output -> {
+          writeCommands(prefix, refs, output);
+          try (RpcCall<Empty> export =
+              selection.isEmpty()
+                  ? copy.openExport(replica)
+                  : copy.openExport(replica, selection)) {
+            export.getResponseBody().transferTo(output);
+          }
+        });
     if (!outcome.isEmpty()) {
       throw HttpError.refused(
           "the refs of node "
@@ -131,7 +156,43 @@ record RepositoryRecovery(
                   .map(PushOutcome.Rejection::getReason)
                   .toList());
     }
-    return Optional.of(new SavedView(replica.getNodeId(), prefix + "*"));
+  }
+
+  /** Returns a "want" line for each of {@code ids}, and a "have" for each stored baseline value. */
+  private ByteString negotiateSelection(Collection<String> ids) throws IOException {
+    List<String> haves =
+        baselineRefs.values().stream()
+            .filter(ObjectId::isId)
+            .distinct()
+            .limit(MAX_HAVE_COUNT)
+            .toList();
+    ResourceAccess.RequestBody fetch =
+        output -> {
+          PacketLines.writeLine(output, "command=fetch");
+          output.write(DELIMITER_PACKET.getBytes(ISO_8859_1));
+          PacketLines.writeLine(output, "wait-for-done");
+          for (String id : haves) {
+            PacketLines.writeLine(output, "have " + id);
+          }
+          PacketLines.writeFlush(output);
+        };
+    StringBuilder selection = new StringBuilder();
+    Set.copyOf(ids).forEach(id -> selection.append("want ").append(id).append('\n'));
+    try (InputStream response =
+        new BufferedInputStream(
+            router.read(
+                copy.move().getResourceId(),
+                0,
+                GitRequests.encodeUploadPack(2, /* showsHiddenRefs= */ true, fetch)))) {
+      for (String line; (line = PacketLines.readLine(response)) != null; ) {
+        if (line.startsWith("ACK ")) {
+          selection.append(line.replace("ACK ", "have ")).append('\n');
+        }
+      }
+    } catch (AccessException e) {
+      throw translateFailure(e);
+    }
+    return ByteString.copyFrom(selection.toString(), ISO_8859_1);
   }
 
   /** Returns null unless {@code replica} has the sealed refs, whatever else it holds. */
@@ -172,18 +233,22 @@ record RepositoryRecovery(
       return router.writeWithAllowance(
           copy.move().getResourceId(), GitRequests.encodePush(AUTHOR, body), TRANSFER_ALLOWANCE);
     } catch (AccessException e) {
-      throw switch (e.getReason()) {
-        case NOT_FOUND ->
-            HttpError.refused(
-                "repository "
-                    + copy.move().getResourceName()
-                    + " is deleted; restore it, or import a replica's path under a new name and discard the old copy");
-        case INVALID ->
-            HttpError.refused(
-                "the objects cannot be saved, so the old copy is kept: " + e.getMessage());
-        case FENCED, UNAVAILABLE, NO_SPACE, UNKNOWN_OUTCOME -> e;
-      };
+      throw translateFailure(e);
     }
+  }
+
+  private IOException translateFailure(AccessException e) {
+    return switch (e.getReason()) {
+      case NOT_FOUND ->
+          HttpError.refused(
+              "repository "
+                  + copy.move().getResourceName()
+                  + " is deleted; restore it, or import a replica's path under a new name and discard the old copy");
+      case INVALID ->
+          HttpError.refused(
+              "the objects cannot be saved, so the old copy is kept: " + e.getMessage());
+      case FENCED, UNAVAILABLE, NO_SPACE, UNKNOWN_OUTCOME -> e;
+    };
   }
 
   private static void writeCommands(String prefix, Map<String, String> refs, OutputStream output)
@@ -195,12 +260,6 @@ record RepositoryRecovery(
                 new PushRequest.Command(
                     ObjectId.zeroId(), ObjectId.fromString(ref.getValue()), prefix + ref.getKey())),
         output);
-  }
-
-  private void writePack(ReplicaReport replica, OutputStream output) throws IOException {
-    try (RpcCall<Empty> export = copy.openExport(replica)) {
-      export.getResponseBody().transferTo(output);
-    }
   }
 
   private static Map<String, String> readRefs(

@@ -21,7 +21,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -29,8 +32,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.InflaterInputStream;
 import java.util.zip.ZipException;
 import org.eclipse.jgit.errors.CorruptObjectException;
@@ -43,6 +48,7 @@ import org.eclipse.jgit.lib.ObjectId;
 public final class ForeignObjects implements AutoCloseable {
   private static final int MAX_OBJECT_COUNT = 1_000_000;
   private static final int MAX_HEADER_BYTES = 32;
+  private static final int UNKNOWN_TYPE = Constants.OBJ_BAD;
   private static final Pattern LOOSE_HEADER = Pattern.compile("(commit|tree|blob|tag) \\d+\0");
   private static final List<String> TYPE_NAMES = List.of("", "commit", "tree", "blob", "tag");
 
@@ -50,8 +56,13 @@ public final class ForeignObjects implements AutoCloseable {
   private final Map<ObjectId, Path> looseFiles = new HashMap<>();
   private final Set<ObjectId> ids = new LinkedHashSet<>();
 
-  /** A loose object that does not match its id is left out and reported to {@code problems}. */
-  public ForeignObjects(Path objectDirectory, List<Pack> packs, Consumer<String> problems)
+  /**
+   * A loose object that does not match its id is left out and reported to {@code problems}.
+   *
+   * @param listedPacks those that only {@link #writeReachablePack} reads
+   */
+  public ForeignObjects(
+      Path objectDirectory, List<Pack> packs, List<Pack> listedPacks, Consumer<String> problems)
       throws IOException {
     for (int prefix = 0; prefix < 256; prefix++) {
       addLooseObjects(objectDirectory.resolve("%02x".formatted(prefix)), problems);
@@ -60,7 +71,8 @@ public final class ForeignObjects implements AutoCloseable {
         "the number of foreign objects",
         ids.size() + packs.stream().mapToLong(Pack::getObjectCount).sum(),
         MAX_OBJECT_COUNT);
-    reader = new ObjectReader(packs, List.of());
+    reader =
+        new ObjectReader(Stream.concat(packs.stream(), listedPacks.stream()).toList(), List.of());
     try {
       ByteCursor cursor = new ByteCursor();
       for (Pack pack : packs) {
@@ -86,10 +98,59 @@ public final class ForeignObjects implements AutoCloseable {
 
   /** Writes every object as one pack without deltas. */
   public void writePack(OutputStream output) throws IOException {
+    writeObjects(ids, output);
+  }
+
+  /**
+   * Writes what {@code wants} reach, foreign or not. As in a fetch, it leaves out the commits that
+   * {@code haves} reach, and the trees of those that are parents of the others.
+   */
+  public void writeReachablePack(List<ObjectId> wants, List<ObjectId> haves, OutputStream output)
+      throws IOException {
+    IntPredicate isHistory = type -> type == Constants.OBJ_COMMIT || type == Constants.OBJ_TAG;
+    Set<ObjectId> common = collectReachable(haves, Set.of(), isHistory);
+    Set<ObjectId> boundary = new HashSet<>();
+    for (ObjectId id : collectReachable(wants, common, isHistory)) {
+      ObjectParser.visitLinks(
+          readObject(id), TreeDifference.EMPTY_TREE, (link, _) -> boundary.add(link.copy()));
+    }
+    boundary.retainAll(common);
+    common.addAll(collectReachable(boundary, Set.of(), type -> type != Constants.OBJ_COMMIT));
+    writeObjects(collectReachable(wants, common, _ -> true), output);
+  }
+
+  /** Skips a missing object, for which the receiver refuses the pack. */
+  private Set<ObjectId> collectReachable(
+      Collection<ObjectId> roots, Set<ObjectId> excluded, IntPredicate followsType)
+      throws IOException {
+    Set<ObjectId> reached = new LinkedHashSet<>();
+    Deque<ObjectId> unread = new ArrayDeque<>();
+    ObjectParser.LinkVisitor visitor =
+        (link, type) -> {
+          ObjectId id = link.copy();
+          if ((type == UNKNOWN_TYPE || followsType.test(type))
+              && !excluded.contains(id)
+              && (looseFiles.containsKey(id) || reader.findObject(id) != null)
+              && reached.add(id)
+              && type != Constants.OBJ_BLOB) {
+            unread.add(id);
+          }
+        };
+    for (ObjectId root : roots) {
+      visitor.visitLink(root, UNKNOWN_TYPE);
+    }
+    while (!unread.isEmpty()) {
+      PackLimits.checkLimit("the number of reachable objects", reached.size(), MAX_OBJECT_COUNT);
+      ObjectParser.visitLinks(readObject(unread.remove()), TreeDifference.EMPTY_TREE, visitor);
+    }
+    return reached;
+  }
+
+  private void writeObjects(Set<ObjectId> selectedIds, OutputStream output) throws IOException {
     MessageDigest checksum = Constants.newMessageDigest();
     try (PackEncoder encoder = new PackEncoder(new DigestOutputStream(output, checksum), 0)) {
-      encoder.write(PackEncoder.encodePackHeader(ids.size()));
-      for (ObjectId id : ids) {
+      encoder.write(PackEncoder.encodePackHeader(selectedIds.size()));
+      for (ObjectId id : selectedIds) {
         encoder.writeWholeObject(readObject(id));
       }
     }

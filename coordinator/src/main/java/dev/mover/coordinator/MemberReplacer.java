@@ -19,6 +19,7 @@ import dev.mover.rpc.client.RpcClient;
 import dev.mover.rpc.service.GroupMethods;
 import dev.mover.rpc.service.GroupStatuses;
 import dev.mover.runtime.config.Settings;
+import dev.mover.runtime.failure.Failpoints;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -121,6 +122,7 @@ final class MemberReplacer {
     } else if (!hasJoined && namespace.getMembersCount() > ReplacementPlanner.GROUP_SIZE) {
       endReplacement(namespace, "an operator is replacing a member");
     } else if (!hasJoined) {
+      Failpoints.reach("coordinator.addSpare");
       group.call(
           GroupMethods.REPLACE_MEMBER,
           ReplaceMemberRequest.newBuilder().setOldNodeId(oldNodeId).setNewNode(spare).build(),

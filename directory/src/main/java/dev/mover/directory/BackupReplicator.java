@@ -15,6 +15,7 @@ import dev.mover.protocol.namespace.BackupState;
 import dev.mover.rpc.RpcException;
 import dev.mover.rpc.service.NamespaceClient;
 import dev.mover.runtime.concurrent.ParallelTasks;
+import dev.mover.runtime.failure.Failpoints;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
@@ -176,6 +177,7 @@ final class BackupReplicator {
   private void updateBackup(
       NamespaceClient namespace, Configuration configuration, Revocations current)
       throws IOException {
+    Failpoints.reach("directory.updateBackup");
     Set<String> storedIds = Set.copyOf(namespace.readBackup().getBackup().getRevokedTokenIdsList());
     namespace.storeRevocations(List.copyOf(Sets.difference(current.tokenIds(), storedIds)));
     namespace.storeConfiguration(configuration);

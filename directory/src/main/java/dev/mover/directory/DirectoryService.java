@@ -1,5 +1,6 @@
 package dev.mover.directory;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.Int64Value;
 import com.google.protobuf.StringValue;
 import dev.mover.protocol.ChangePosition;
@@ -19,7 +20,6 @@ import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.protocol.RouteChanges;
 import dev.mover.protocol.directory.DirectoryCommands;
 import dev.mover.protocol.directory.DirectoryStateMachine;
-import dev.mover.protocol.directory.Namespaces;
 import dev.mover.protocol.directory.Placement;
 import dev.mover.protocol.directory.Resources;
 import dev.mover.replication.ReplicatedLog;
@@ -204,9 +204,8 @@ final class DirectoryService implements Closeable {
   private void assignNamespaces(DirectoryBatch.Builder batch) throws IOException {
     List<DirectoryCommand.Builder> unassigned =
         batch.getCommandsBuilderList().stream()
-            .filter(
-                command ->
-                    command.hasReserveName() && command.getReserveName().getNamespace().isEmpty())
+            .filter(command ->
+                command.hasReserveName() && command.getReserveName().getNamespace().isEmpty())
             .toList();
     if (unassigned.isEmpty()) {
       return;
@@ -221,11 +220,10 @@ final class DirectoryService implements Closeable {
     Placement reported = new Placement(open);
     boolean hasCandidate =
         unassigned.stream()
-            .allMatch(
-                command ->
-                    reported
-                        .chooseNamespace(command.getReserveName().getName(), 0, _ -> true)
-                        .isPresent());
+            .allMatch(command ->
+                reported
+                    .chooseNamespace(command.getReserveName().getName(), 0, _ -> true)
+                    .isPresent());
     Placement placement =
         new Placement(hasCandidate ? open : redundancyCheck.confirmShortages(open));
     for (DirectoryCommand.Builder command : unassigned) {
@@ -280,13 +278,12 @@ final class DirectoryService implements Closeable {
     awaitServingState();
     long historyId = log.awaitHistoryPosition().historyId();
     int limit = Math.clamp(request.getLimit(), 1, PAGE_SIZE);
-    return store.read(
-        state ->
-            ListChangedRoutesResponse.newBuilder()
-                .setHistoryId(historyId)
-                .setChanges(state.listChanges(request.getAfter(), limit))
-                .setEnd(state.getPosition())
-                .build());
+    return store.read(state ->
+        ListChangedRoutesResponse.newBuilder()
+            .setHistoryId(historyId)
+            .setChanges(state.listChanges(request.getAfter(), limit))
+            .setEnd(state.getPosition())
+            .build());
   }
 
   /**
@@ -364,15 +361,7 @@ final class DirectoryService implements Closeable {
         .addAllCoordinators(heartbeats.listNodes(NodeRole.COORDINATOR))
         .addAllGateways(gateways)
         .addAllSpares(
-            heartbeats.listNodes(SpareNode.HEARTBEAT_ROLE).stream()
-                .filter(
-                    spare ->
-                        namespaces.stream()
-                            .noneMatch(
-                                status ->
-                                    Namespaces.usesNode(
-                                        status.getRecord(), spare.getNode().getNodeId())))
-                .toList())
+            heartbeats.listSpares(Lists.transform(namespaces, NamespaceStatus::getRecord)))
         .addAllSilentGatewayIds(silentGatewayIds)
         .addAllDirectoryMembers(log.getStatus().members())
         .setDirectoryVoterCount(log.getStatus().voterCount())

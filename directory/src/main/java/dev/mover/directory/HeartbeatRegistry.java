@@ -6,6 +6,7 @@ import com.google.common.cache.CacheBuilder;
 import dev.mover.protocol.IncarnationVerdict;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceStatus;
+import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.NodeBuild;
 import dev.mover.protocol.NodeHeartbeat;
 import dev.mover.protocol.StorageReport;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** The latest heartbeat of each live node. It is not replicated, and no guard uses it. */
@@ -72,6 +74,33 @@ final class HeartbeatRegistry {
         .toList();
   }
 
+  /**
+   * Returns the spares that none of {@code namespaces} uses. One of them has a namespace if a
+   * recovery of the directory has lost its assignment.
+   */
+  List<NodeHeartbeat> listSpares(List<NamespaceRecord> namespaces) {
+    Map<String, NodeHeartbeat> sparesById = new TreeMap<>();
+    listNodes(SpareNode.HEARTBEAT_ROLE)
+        .forEach(spare -> sparesById.put(spare.getNode().getNodeId(), spare));
+    for (NodeHeartbeat heartbeat : listNodes(NodeRole.STORAGE)) {
+      NodeAddress node =
+          heartbeat.getNode().toBuilder()
+              .setAddress(heartbeat.getStorage().getUnusedSpareAddress())
+              .build();
+      // A replacement that has ended without its spare lists that as unchecked.
+      if (!node.getAddress().isEmpty()
+          && namespaces.stream()
+              .noneMatch(namespace -> namespace.getUncheckedNodesList().contains(node))) {
+        sparesById.put(node.getNodeId(), heartbeat.toBuilder().setNode(node).build());
+      }
+    }
+    sparesById
+        .keySet()
+        .removeIf(
+            id -> namespaces.stream().anyMatch(namespace -> Namespaces.usesNode(namespace, id)));
+    return List.copyOf(sparesById.values());
+  }
+
   /** Returns the build of each live node, by node id. */
   Map<String, NodeBuild> listBuilds() {
     Map<String, NodeBuild> builds = new HashMap<>();
@@ -94,9 +123,8 @@ final class HeartbeatRegistry {
   NamespaceStatus getStatus(NamespaceRecord namespace) {
     List<StorageReport> allReports =
         namespace.getMembersList().stream()
-            .map(
-                member ->
-                    List.of(NodeRole.STORAGE.toString(), namespace.getName(), member.getNodeId()))
+            .map(member ->
+                List.of(NodeRole.STORAGE.toString(), namespace.getName(), member.getNodeId()))
             .flatMap(key -> Stream.ofNullable(heartbeats.getIfPresent(key)))
             .map(NodeHeartbeat::getStorage)
             .toList();

@@ -8,7 +8,6 @@ import dev.mover.protocol.directory.Namespaces;
 import dev.mover.protocol.plan.ReplacementPlanner;
 import dev.mover.rpc.RpcMethod;
 import dev.mover.rpc.client.RpcClient;
-import dev.mover.rpc.server.RpcServer;
 import dev.mover.runtime.concurrent.PeriodicTask;
 import dev.mover.runtime.config.NodeConfig;
 import dev.mover.runtime.config.SpareAssignment;
@@ -50,11 +49,11 @@ public final class SpareNode implements Closeable {
   private @Nullable Closeable storage;
   private boolean isClosed;
 
-  public SpareNode(NodeConfig config, RpcServer server, RpcClient client, StorageStarter starter) {
+  public SpareNode(NodeConfig config, RpcClient client, StorageStarter starter) {
     this.config = config;
     this.starter = starter;
     directory = new DirectoryClient(client, config.directoryAddresses());
-    server.register(PING, request -> request);
+
     pollTask = PeriodicTask.start("spare", POLL_INTERVAL, this::pollDirectory);
   }
 

@@ -85,10 +85,12 @@ public final class RunningNode implements Closeable {
       }
       case STORAGE -> {
         Transport transport = startTransport();
+        if (config.spare()) {
+          transport.server().register(SpareNode.PING, request -> request);
+        }
         yield config.isUnassignedSpare()
             ? new SpareNode(
                 config,
-                transport.server(),
                 transport.client(),
                 assigned -> new RunningNode(assigned).startAssigned(transport))
             : startStorage(transport);

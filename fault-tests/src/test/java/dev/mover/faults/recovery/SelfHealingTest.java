@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.mover.faults.fixture.GatewayClient;
 import dev.mover.faults.fixture.TestCluster;
+import dev.mover.faults.injection.NodeFailpoints;
 import dev.mover.faults.injection.Polling;
+import dev.mover.runtime.concurrent.ParallelTasks;
+import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.file.DurableFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -119,10 +124,56 @@ final class SelfHealingTest {
         .doesNotContain("ns-1-storage-1");
   }
 
+  @Test
+  void spareWhoseAssignmentARebuildHasLostStillReplacesTheMember() throws IOException {
+    NodeFailpoints failpoints =
+        new NodeFailpoints(Files.createDirectory(directory.resolve("failpoints")));
+    startCluster(1, Map.of(Failpoints.DIRECTORY_VARIABLE, failpoints.directory().toString()));
+    addResources("ns-1");
+    waitUntil(
+        "the backup is complete",
+        () -> gateway.getJson("/directory").get("rebuildable").asBoolean());
+    failpoints.setAction("directory.updateBackup", NodeFailpoints.Action.THROW);
+    failpoints.setAction("coordinator.addSpare", NodeFailpoints.Action.THROW);
+    killNode("ns-1-storage-1");
+    waitUntil(
+        "a spare has stored its assignment", () -> findNode("spare-1").hasNonNull("namespace"));
+    List<JsonNode> members =
+        cluster.listNodes().stream()
+            .filter(node -> node.get("role").asText().equals("directory"))
+            .toList();
+    cluster.killNodes(members);
+    for (JsonNode member : members) {
+      DurableFiles.deleteRecursively(
+          directory.resolve("cluster/nodes/" + member.get("id").asText() + "/data"));
+    }
+    ParallelTasks.runAll(
+        members,
+        members.size(),
+        member -> cluster.runMover("cluster", "start-node", member.get("id").asText()));
+    waitUntil(
+        "the directory is rebuilt",
+        () -> cluster.tryMover("directory", "rebuild").exitStatus() == 0);
+
+    failpoints.clearAction("directory.updateBackup");
+    failpoints.clearAction("coordinator.addSpare");
+
+    awaitReplacement("ns-1", "ns-1-storage-1");
+    assertThat(gateway.getJson("/namespaces/ns-1").get("members").toString()).contains("spare-1");
+    assertThat(findNode("spare-2").hasNonNull("namespace")).isFalse();
+    killNode("ns-1-storage-2");
+    assertContent();
+  }
+
   private void startCluster(int namespaceCount) {
+    startCluster(namespaceCount, Map.of());
+  }
+
+  private void startCluster(int namespaceCount, Map<String, String> environment) {
     cluster =
-        TestCluster.start(
+        TestCluster.startWithEnvironment(
             directory.resolve("cluster"),
+            environment,
             "--namespaces=" + namespaceCount,
             "--gateways=1",
             "--spares=2",

@@ -67,10 +67,9 @@ public final class ReplacementPlanner {
       }
       nodes.stream()
           .filter(this::isSilent)
-          .forEach(
-              node ->
-                  silentSinceMillisById.put(
-                      node.getNodeId(), previous.getOrDefault(node.getNodeId(), nowMillis)));
+          .forEach(node ->
+              silentSinceMillisById.put(
+                  node.getNodeId(), previous.getOrDefault(node.getNodeId(), nowMillis)));
     }
   }
 
@@ -94,7 +93,10 @@ public final class ReplacementPlanner {
   /** Returns the dead members of groups with a healthy majority, each with another spare. */
   public List<Failure> listFailures() {
     List<NodeHeartbeat> spares = new ArrayList<>(view.getSparesList());
-    spares.sort(Comparator.comparingLong(spare -> spare.getStorage().getCapacityBytes()));
+    // A spare that has a namespace can serve no other, so it goes first.
+    spares.sort(
+        Comparator.comparing((NodeHeartbeat spare) -> spare.getStorage().getNamespace().isEmpty())
+            .thenComparingLong(spare -> spare.getStorage().getCapacityBytes()));
     List<Failure> failures = new ArrayList<>();
     for (NamespaceStatus status : view.getNamespacesList()) {
       for (NodeAddress member : status.getRecord().getMembersList()) {
@@ -124,16 +126,15 @@ public final class ReplacementPlanner {
     return failure
         .spare()
         .filter(_ -> replacing.size() < maxCount + idleCount)
-        .map(
-            spare ->
-                BeginReplacement.newBuilder()
-                    .setNamespace(failure.namespace().getRecord().getName())
-                    .setReplacement(
-                        NamespaceRecord.Replacement.newBuilder()
-                            .setOldNodeId(failure.member().getNodeId())
-                            .setSpare(spare))
-                    .setMaxCount(Math.toIntExact(maxCount + idleCount))
-                    .build());
+        .map(spare ->
+            BeginReplacement.newBuilder()
+                .setNamespace(failure.namespace().getRecord().getName())
+                .setReplacement(
+                    NamespaceRecord.Replacement.newBuilder()
+                        .setOldNodeId(failure.member().getNodeId())
+                        .setSpare(spare))
+                .setMaxCount(Math.toIntExact(maxCount + idleCount))
+                .build());
   }
 
   private boolean isSilent(NodeAddress node) {
@@ -168,6 +169,8 @@ public final class ReplacementPlanner {
             .collect(Collectors.toSet());
     // Members that share a host belong to a trial on one machine.
     return (survivorHosts.size() == 1 || !survivorHosts.contains(getHost(spare.getNode())))
+        && (report.getNamespace().isEmpty()
+            || report.getNamespace().equals(status.getRecord().getName()))
         && report.getCapacityBytes() > status.getCapacityBytes() - status.getFreeBytes()
         && Zones.findConflict(status.getReportsList(), deadMember.getNodeId(), report).isEmpty()
         && status.getRecord().getLabelsList().stream()

@@ -75,6 +75,8 @@ public final class StatusReporter {
         .setNodeId(group.getNodeId())
         .setIncarnationId(status.incarnationId())
         .setEstablished(state.isEstablished())
+        .setUnusedSpareAddress(
+            config.spare() && !state.isEstablished() ? config.advertisedAddress() : "")
         .setDirectoryId(state.getRecords().getBackup().getDirectoryId())
         .setVerdict(incarnationCheck.getVerdict())
         .setLeader(status.leader() && !diskWatchdog.isIsolated())

@@ -393,6 +393,7 @@ paths:
                 newName: {type: string}
                 namespace: {type: string}
                 readOnly: {type: boolean}
+                temporary: {type: boolean, description: Needs readOnly. The copy is purged unless it is renewed within each sweep.temporaryLease}
       responses:
         '200':
           description: Success
@@ -452,6 +453,17 @@ paths:
     post:
       operationId: cancelCopyJob
       summary: Cancel a copy, unless it is complete
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/CopyJob'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /copy-jobs/{id}/renew:
+    post:
+      operationId: renewCopyJob
+      summary: Renew the lease of a temporary copy
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
       responses:

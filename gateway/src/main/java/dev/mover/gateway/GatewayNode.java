@@ -11,7 +11,9 @@ import dev.mover.directory.Topology;
 import dev.mover.gateway.api.ApiRoutes;
 import dev.mover.gateway.api.ApiService;
 import dev.mover.gateway.api.client.AuditRecorder;
+import dev.mover.gateway.api.client.Coordinators;
 import dev.mover.gateway.api.client.UpgradeCheck;
+import dev.mover.gateway.api.resource.ExpiredForkPurger;
 import dev.mover.gateway.api.resource.NbdEndpoint;
 import dev.mover.gateway.api.resource.ResourceRenamer;
 import dev.mover.gateway.auth.Authenticator;
@@ -178,6 +180,7 @@ public final class GatewayNode implements Closeable {
             tokens,
             new NbdEndpoint(nbdServer.getAddress(), tlsContext != null),
             sshHostKey.getPublic(),
+            settings.get(Settings.SWEEP_TEMPORARY_LEASE),
             clock);
     TlsWarmup warmup =
         components.register(new TlsWarmup(settings.get(Settings.GATEWAY_WARMUP_TIMEOUT)));
@@ -226,6 +229,15 @@ public final class GatewayNode implements Closeable {
         PeriodicTask.start("pending-renames", RENAME_INTERVAL, renamer::finishPendingRenames);
     // A rename survives an interruption, so a shutdown does not wait for one.
     components.register(() -> Thread.startVirtualThread(renames::close));
+    ExpiredForkPurger purger =
+        new ExpiredForkPurger(
+            directory, topology, router, new Coordinators(client, topology, directory));
+    Duration expiryInterval = settings.get(Settings.SWEEP_TEMPORARY_LEASE).dividedBy(2);
+    // The delay lets a client renew its lease after an outage of the gateways.
+    PeriodicTask expiries =
+        PeriodicTask.start(
+            "expired-forks", expiryInterval, expiryInterval, purger::purgeExpiredForks);
+    components.register(() -> Thread.startVirtualThread(expiries::close));
   }
 
   private @Nullable SshListener startSshListener(

@@ -21,6 +21,17 @@ record ForkClient(ApiClient client, String collectionPath) {
     return client.post(collectionPath + "/copy", fields.toMap());
   }
 
+  /** The cluster deletes this read-only copy once {@link #renewLease} has ceased. */
+  JsonNode startTemporaryCopy(String name, String newName) throws IOException {
+    return client.post(
+        collectionPath + "/copy",
+        Map.of("name", name, "newName", newName, "readOnly", true, "temporary", true));
+  }
+
+  void renewLease(JsonNode job) throws IOException {
+    var _ = client.post(getPath(job) + "/renew", Map.of());
+  }
+
   /** Throws unless the job completes. */
   @CanIgnoreReturnValue
   JsonNode awaitCopy(JsonNode job) throws IOException {

@@ -7,17 +7,24 @@ import dev.mover.cli.output.ErrorMessages;
 import dev.mover.cli.output.Output;
 import dev.mover.protocol.directory.ResourceNames;
 import dev.mover.runtime.RandomIds;
+import dev.mover.runtime.concurrent.PeriodicTask;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 
-/** A read-only copy of a volume that is deleted when it is closed, or when the process exits. */
+/**
+ * A read-only copy of a volume that is deleted when it is closed, or when the process exits. If
+ * that is killed, the lease expires and the cluster deletes it.
+ */
 final class TemporarySnapshot implements AutoCloseable {
   private static final int SUFFIX_ID_LENGTH = 8;
+  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(5);
 
   private final ApiClient client;
   private final Output output;
   private final ForkClient forks;
   private final JsonNode job;
+  private final PeriodicTask renewals;
   private final Thread shutdownHook = new Thread(this::deleteSnapshot);
 
   /** The name has the prefix of {@code volumeName}, so that the same placement rules apply. */
@@ -27,11 +34,12 @@ final class TemporarySnapshot implements AutoCloseable {
     String suffix = ".export-" + RandomIds.generateId().substring(0, SUFFIX_ID_LENGTH);
     forks = new ForkClient(client, "/volumes");
     job =
-        forks.startCopy(
+        forks.startTemporaryCopy(
             volumeName,
-            Ascii.truncate(volumeName, ResourceNames.MAX_LENGTH - suffix.length(), "") + suffix,
-            /* namespace= */ null,
-            /* isReadOnly= */ true);
+            Ascii.truncate(volumeName, ResourceNames.MAX_LENGTH - suffix.length(), "") + suffix);
+    renewals =
+        PeriodicTask.start(
+            "snapshot-lease", RENEWAL_INTERVAL, RENEWAL_INTERVAL, () -> forks.renewLease(job));
     Runtime.getRuntime().addShutdownHook(shutdownHook);
   }
 
@@ -42,6 +50,7 @@ final class TemporarySnapshot implements AutoCloseable {
 
   @Override
   public void close() {
+    renewals.close();
     deleteSnapshot();
     Runtime.getRuntime().removeShutdownHook(shutdownHook);
   }
@@ -55,8 +64,8 @@ final class TemporarySnapshot implements AutoCloseable {
       }
     } catch (IOException e) {
       output.printNotice(
-          "The temporary snapshot remains (%s); close and purge volume %s"
-              .formatted(ErrorMessages.describe(e), name));
+          "The temporary snapshot %s remains until its lease expires: %s"
+              .formatted(name, ErrorMessages.describe(e)));
     }
   }
 }

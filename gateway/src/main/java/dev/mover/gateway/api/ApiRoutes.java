@@ -38,6 +38,7 @@ import dev.mover.gateway.metrics.GatewayMetrics;
 import dev.mover.gateway.routing.Router;
 import dev.mover.rpc.client.RpcClient;
 import java.security.PublicKey;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.stream.Stream;
@@ -56,6 +57,7 @@ public record ApiRoutes(
     Tokens tokens,
     NbdEndpoint nbdEndpoint,
     PublicKey sshHostKey,
+    Duration temporaryLease,
     InstantSource clock) {
 
   public List<ApiRoute> createRoutes(GatewayMetrics metrics) {
@@ -65,7 +67,7 @@ public record ApiRoutes(
     AuditRecorder recorder = audit.withReplicator(new AuditReplicator(client, topology));
     return Stream.of(
             new CreateRoutes(new ResourceCreator(directory, topology), router).getRoutes(),
-            new ForkRoutes(directory, topology, router).getRoutes(),
+            new ForkRoutes(directory, topology, router, temporaryLease).getRoutes(),
             new ListingRoutes(directory, topology).getRoutes(),
             new ResourceWriteRoutes(
                     directory, topology, recorder, authorizer, authors, router, tokens, nbdEndpoint)

@@ -53,6 +53,7 @@ public final class DirectoryCommands {
           ABORT_CREATE,
           SET_CLOSED,
           SET_VOLUME_SIZE,
+          RENEW_LEASE,
           COMMIT_RENAME,
           UPDATE_MOVE,
           RELEASE_MOVE,
@@ -84,6 +85,7 @@ public final class DirectoryCommands {
         || command.hasBeginReplacement()
         || command.hasEndReplacement()
         || command.hasForgetNode()
+        || command.hasRenewLease()
         || command.hasAddSshKey()
         || changesPlacementPolicy(command)
         || command.getUpdateDrain().hasWindow()

@@ -112,10 +112,9 @@ final class DirectoryQueries {
     scan(tables.resourceIndex, prefix, query, page)
         .map(tables.resources::get)
         .filter(Resources::isLive)
-        .filter(
-            resource ->
-                filter.getKind() == ResourceKind.RESOURCE_KIND_UNSPECIFIED
-                    || filter.getKind() == resource.getSpec().getKind())
+        .filter(resource ->
+            filter.getKind() == ResourceKind.RESOURCE_KIND_UNSPECIFIED
+                || filter.getKind() == resource.getSpec().getKind())
         .forEach(page::addResources);
   }
 
@@ -124,7 +123,7 @@ final class DirectoryQueries {
     Stream<ResourceRecord> resources =
         switch (subset) {
           case ALL -> scan(tables.resources, "", query, page);
-          case RESERVED, FORKING, CLOSED, RENAMING, WITH_LEFTOVER_COPIES ->
+          case RESERVED, FORKING, TEMPORARY, CLOSED, RENAMING, WITH_LEFTOVER_COPIES ->
               scan(tables.resourceIndex, IndexKeys.getSubsetPrefix(subset), query, page)
                   .map(tables.resources::get);
           case SUBSET_UNSPECIFIED, UNRECOGNIZED ->
@@ -137,14 +136,12 @@ final class DirectoryQueries {
     ListMoves filter = query.getMoves();
     scan(tables.moveIndex, selectMoveIndex(filter), skipToLatestMoves(query), page)
         .map(tables.moves::get)
-        .filter(
-            move ->
-                filter.getState() == MoveRecord.State.STATE_UNSPECIFIED
-                    || filter.getState() == move.getState())
-        .filter(
-            move ->
-                filter.getSourceNamespace().isEmpty()
-                    || filter.getSourceNamespace().equals(move.getSource().getNamespace()))
+        .filter(move ->
+            filter.getState() == MoveRecord.State.STATE_UNSPECIFIED
+                || filter.getState() == move.getState())
+        .filter(move ->
+            filter.getSourceNamespace().isEmpty()
+                || filter.getSourceNamespace().equals(move.getSource().getNamespace()))
         .forEach(page::addMoves);
   }
 

@@ -194,6 +194,7 @@ public final class DirectoryStateMachine {
           resources.abortCreate(
               command.getAbortCreate().getResourceId(), command.getAbortCreate().getReason());
       case SET_CLOSED -> resources.setClosed(command);
+      case RENEW_LEASE -> resources.renewLease(command);
       case SET_VOLUME_SIZE -> resources.setVolumeSize(command.getSetVolumeSize());
       case BEGIN_RENAME -> renames.beginRename(command);
       case COMMIT_RENAME -> renames.commitRename(command);

@@ -61,6 +61,9 @@ final class IndexKeys {
         if (!resource.getPendingName().isEmpty()) {
           keys.add(getPendingNameKey(resource.getPendingName()));
         }
+        if (resource.getFork().getExpiresAtMillis() != 0) {
+          keys.add(getSubsetPrefix(Subset.TEMPORARY) + resource.getId());
+        }
         if (resource.getClosed()) {
           keys.add(getSubsetPrefix(Subset.CLOSED) + resource.getId());
         }

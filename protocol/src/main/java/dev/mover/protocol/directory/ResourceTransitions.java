@@ -116,8 +116,21 @@ final class ResourceTransitions {
         "%s is deleted or closed; restore or reopen it first",
         source.getName());
     fork.getForkBuilder().setSourceId(source.getId()).setSourceName(source.getName());
+    long leaseMillis = command.getReserveName().getForkLeaseMillis();
+    if (leaseMillis != 0) {
+      require(fork.getSpec().getReadOnly(), "a temporary copy must be a read-only volume");
+      fork.getForkBuilder().setExpiresAtMillis(command.getTimeMillis() + leaseMillis);
+    }
     tables.appendEvent(
         command, Resources.formatAction(source, "copy"), source.getName(), "to " + fork.getName());
+  }
+
+  void renewLease(DirectoryCommand command) throws GuardException {
+    DirectoryCommand.RenewLease renewal = command.getRenewLease();
+    ResourceRecord.Builder fork = requireResource(renewal.getResourceId()).toBuilder();
+    require(fork.getFork().getExpiresAtMillis() != 0, "%s is not temporary", fork.getName());
+    fork.getForkBuilder().setExpiresAtMillis(command.getTimeMillis() + renewal.getLeaseMillis());
+    tables.putResource(fork);
   }
 
   void commitCreate(DirectoryCommand.CommitCreate commit) throws GuardException {

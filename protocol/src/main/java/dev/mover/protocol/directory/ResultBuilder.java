@@ -28,6 +28,7 @@ final class ResultBuilder {
         addResource(command.getSetClosed().getResourceId());
         result.setEpochFloor(tables.getEpochFloor());
       }
+      case RENEW_LEASE -> addResource(command.getRenewLease().getResourceId());
       case SET_VOLUME_SIZE -> addResource(command.getSetVolumeSize().getResourceId());
       case BEGIN_RENAME -> addResource(command.getBeginRename().getResourceId());
       case COMMIT_RENAME -> addResource(command.getCommitRename().getResourceId());
@@ -90,12 +91,11 @@ final class ResultBuilder {
     tables
         .moves
         .find(id)
-        .ifPresent(
-            move -> {
-              result.setMove(move);
-              addResource(move.getResourceId());
-              addDrain(move.getDrainId());
-            });
+        .ifPresent(move -> {
+          result.setMove(move);
+          addResource(move.getResourceId());
+          addDrain(move.getDrainId());
+        });
   }
 
   private void addDrain(String id) {

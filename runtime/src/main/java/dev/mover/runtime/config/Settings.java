@@ -32,6 +32,12 @@ public final class Settings {
           "1h",
           Durations::parse,
           "Time a move's source copy is kept after it is retired.");
+  public static final Setting<Duration> SWEEP_TEMPORARY_LEASE =
+      define(
+          "sweep.temporaryLease",
+          "10m",
+          SettingParsers::parsePositiveDuration,
+          "Time the snapshot of a volume export is kept after its client's last renewal.");
   public static final Setting<Duration> SWEEP_DELETED_RETENTION =
       define(
           "sweep.deletedRetention",
@@ -265,11 +271,10 @@ public final class Settings {
 
   private Settings(Map<String, String> overrides) {
     this.overrides = Collections.unmodifiableSortedMap(new TreeMap<>(overrides));
-    DEFINITIONS.forEach(
-        (key, setting) ->
-            values.put(
-                key,
-                setting.parse(String.valueOf(overrides.getOrDefault(key, setting.defaultText())))));
+    DEFINITIONS.forEach((key, setting) ->
+        values.put(
+            key,
+            setting.parse(String.valueOf(overrides.getOrDefault(key, setting.defaultText())))));
   }
 
   /**

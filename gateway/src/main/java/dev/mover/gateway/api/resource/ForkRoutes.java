@@ -12,7 +12,6 @@ import dev.mover.gateway.routing.Router;
 import dev.mover.protocol.CopyRecord;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.DirectoryCommand.ReserveName;
-import dev.mover.protocol.DirectoryQuery;
 import dev.mover.protocol.ForkRecord;
 import dev.mover.protocol.ResourceKind;
 import dev.mover.protocol.ResourceRecord;
@@ -26,7 +25,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Starts, shows and cancels the copy of a repository or a volume to a new one. */
-public record ForkRoutes(DirectoryClient directory, Topology topology, Router router) {
+public record ForkRoutes(
+    DirectoryClient directory, Topology topology, Router router, Duration lease) {
   private static final Duration DISCARD_TIMEOUT = Duration.ofSeconds(15);
 
   enum State {
@@ -78,15 +78,24 @@ public record ForkRoutes(DirectoryClient directory, Topology topology, Router ro
 
   public List<ApiRoute> getRoutes() {
     return List.of(
-        createStartRoute("/repositories/copy", ResourceKind.REPOSITORY),
-        createStartRoute("/volumes/copy", ResourceKind.VOLUME),
+        ApiRoute.forPost(
+            "/repositories/copy",
+            request -> startFork(request, ResourceKind.REPOSITORY),
+            "name",
+            "newName",
+            "namespace",
+            "readOnly"),
+        ApiRoute.forPost(
+            "/volumes/copy",
+            request -> startFork(request, ResourceKind.VOLUME),
+            "name",
+            "newName",
+            "namespace",
+            "readOnly",
+            "temporary"),
         ApiRoute.forGet("/copy-jobs/{id}", this::showFork, "waitMillis"),
-        ApiRoute.forPost("/copy-jobs/{id}/cancel", this::cancelFork));
-  }
-
-  private ApiRoute createStartRoute(String path, ResourceKind kind) {
-    return ApiRoute.forPost(
-        path, request -> startFork(request, kind), "name", "newName", "namespace", "readOnly");
+        ApiRoute.forPost("/copy-jobs/{id}/cancel", this::cancelFork),
+        ApiRoute.forPost("/copy-jobs/{id}/renew", this::renewLease));
   }
 
   private ForkView startFork(ApiRequest request, ResourceKind kind) throws IOException {
@@ -96,6 +105,10 @@ public record ForkRoutes(DirectoryClient directory, Topology topology, Router ro
             .setName(request.parameters().getResourceName("newName"))
             .setNamespace(request.parameters().getStringOrEmpty("namespace"));
     boolean isReadOnly = request.parameters().getBooleanOrDefault("readOnly", false);
+    if (kind == ResourceKind.VOLUME
+        && request.parameters().getBooleanOrDefault("temporary", false)) {
+      reservation.setForkLeaseMillis(lease.toMillis());
+    }
     ResourceRecord source =
         DirectoryCalls.getResource(directory, request.parameters().getString("name"), kind);
     UpgradeCheck.checkAllNodesUpgraded(topology, "a copy");
@@ -114,6 +127,15 @@ public record ForkRoutes(DirectoryClient directory, Topology topology, Router ro
         LongPoll.parseTimeout(request),
         () -> ForkView.from(getResource(request)),
         fork -> fork.state() != State.COPYING);
+  }
+
+  private ForkView renewLease(ApiRequest request) throws IOException {
+    DirectoryCommand.Builder command = request.createCommand();
+    command
+        .getRenewLeaseBuilder()
+        .setResourceId(getResource(request).getId())
+        .setLeaseMillis(lease.toMillis());
+    return ForkView.from(DirectoryCalls.executeOrThrow(directory, command).getResource());
   }
 
   /** The fork's log decides, so a fork that is already finished stays. */
@@ -142,11 +164,9 @@ public record ForkRoutes(DirectoryClient directory, Topology topology, Router ro
 
   /** A rebuilt directory does not know that a resource was a fork, so any LIVE one is accepted. */
   private ResourceRecord getResource(ApiRequest request) throws IOException {
-    DirectoryQuery.Builder query = DirectoryQuery.newBuilder();
-    query.getResourceIdsBuilder().addIds(request.pathVariable());
-    return directory.query(query.build()).getResourcesList().stream()
+    return directory
+        .findResource(request.pathVariable())
         .filter(resource -> resource.hasFork() || Resources.isLive(resource))
-        .findAny()
         .orElseThrow(
             () -> HttpError.notFound("no copy has the id '" + request.pathVariable() + "'"));
   }

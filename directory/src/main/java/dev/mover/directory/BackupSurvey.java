@@ -183,6 +183,9 @@ final class BackupSurvey {
           .clearCondition();
     }
     if (isNew || (isSameIncarnation && report.getMembershipIndex() > known.getMembershipIndex())) {
+      if (!isNew && directory.log().getStatus().featureLevel() >= FeatureLevel.RELEASE_0_4) {
+        Namespaces.recordFormerMembers(merged, report.getMembersList());
+      }
       merged
           .clearMembers()
           .addAllMembers(report.getMembersList())

@@ -11,6 +11,7 @@ import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.MoveRecord;
 import dev.mover.protocol.NamespaceCommand;
 import dev.mover.protocol.NamespaceRecord;
+import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.RebuildReport;
 import dev.mover.protocol.RebuildRequest;
 import dev.mover.protocol.ResourceKind;
@@ -27,8 +28,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -131,11 +134,10 @@ final class BackupServiceTest {
     while (!namespaces.isEmpty()) {
       namespaces.removeLast().close();
     }
-    assertThatThrownBy(
-            () ->
-                client
-                    .withTimeout(Duration.ofSeconds(8))
-                    .execute(BackupReplicator.createRevocation("a")))
+    assertThatThrownBy(() ->
+            client
+                .withTimeout(Duration.ofSeconds(8))
+                .execute(BackupReplicator.createRevocation("a")))
         .isInstanceOf(RpcException.class);
   }
 
@@ -189,6 +191,36 @@ final class BackupServiceTest {
       assertThat(held.getHold() && !held.getCancelRequested()).isTrue();
       waitUntil(this::isBackupComplete);
     }
+  }
+
+  @Test
+  void rebuildListsAFormerMemberThatTheBackupStillCounts() throws IOException {
+    SyntheticNamespace namespace = namespaces.getFirst();
+    cluster.stopAll();
+    namespace.membershipIndex = 1;
+    eraseDirectory();
+
+    assertThat(client.rebuildDirectory(RebuildRequest.getDefaultInstance()).getFailure()).isEmpty();
+
+    assertThat(client.getClusterView().getNamespaces(0).getRecord().getUncheckedNodesList())
+        .extracting(NodeAddress::getNodeId)
+        .containsExactly("ns-0");
+  }
+
+  @Test
+  void recoveryMergesPagesOfListedAndUnlistedResources() throws IOException {
+    Set<String> ids = new HashSet<>(createUnnamedResources().keySet());
+    for (int index = 0; index < RESOURCE_COUNT / 3; index++) {
+      String id = RandomIds.generateId();
+      ids.add(id);
+      namespaces.get(index % NAMESPACE_COUNT).createCopy(id, "acme/unlisted-" + index);
+    }
+    DirectoryCommand.Builder incompletePass = DirectoryCommand.newBuilder();
+    incompletePass.getRecordReconciliationBuilder();
+
+    client.execute(incompletePass.build());
+
+    assertThat(readNames().keySet().equals(ids)).as("every resource is LIVE").isTrue();
   }
 
   /** Creates a resource in ns-0, and pins and stages its move to ns-1. */

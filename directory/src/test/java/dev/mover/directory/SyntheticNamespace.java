@@ -32,6 +32,9 @@ final class SyntheticNamespace implements Closeable {
   private final PeriodicTask reporter;
   volatile boolean refusesBackups;
 
+  /** Each value stands for another node at the same address. */
+  volatile int membershipIndex;
+
   SyntheticNamespace(String name, DirectoryCluster cluster) throws IOException {
     this.name = name;
     server = RpcServer.start("127.0.0.1:0", cluster.secret);
@@ -104,13 +107,16 @@ final class SyntheticNamespace implements Closeable {
   }
 
   private StorageReport createReport() {
+    int index = membershipIndex;
+    String nodeId = index == 0 ? name : name + "-" + index;
     String directoryId = state.getBackup().getDirectoryId();
     return StorageReport.newBuilder()
         .setNamespace(name)
-        .setNodeId(name)
+        .setNodeId(nodeId)
+        .setMembershipIndex(index)
         .setLeader(true)
         .setReady(true)
-        .addMembers(NodeAddress.newBuilder().setNodeId(name).setAddress(server.getAddress()))
+        .addMembers(NodeAddress.newBuilder().setNodeId(nodeId).setAddress(server.getAddress()))
         .setIncarnationId("incarnation-" + name)
         .setEstablished(!directoryId.isEmpty())
         .setDirectoryId(directoryId)

@@ -181,7 +181,7 @@ final class IncarnationTransitions {
         }
         if (report.getMembershipIndex() > namespace.getMembershipIndex()) {
           if (report.getRecordsFormerMembers()) {
-            ReplacementTransitions.recordFormerMembers(namespace, report.getMembersList());
+            Namespaces.recordFormerMembers(namespace, report.getMembersList());
           }
           setMembers(namespace, report);
         }

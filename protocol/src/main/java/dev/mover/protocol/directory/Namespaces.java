@@ -3,8 +3,10 @@ package dev.mover.protocol.directory;
 import dev.mover.protocol.IncarnationVerdict;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NamespaceRecord.Condition;
+import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.StorageReport;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Functions on namespace records. */
 public final class Namespaces {
@@ -19,6 +21,18 @@ public final class Namespaces {
   public static boolean usesNode(NamespaceRecord namespace, String nodeId) {
     return hasMember(namespace, nodeId)
         || namespace.getReplacement().getSpare().getNodeId().equals(nodeId);
+  }
+
+  /** Call before the members of {@code namespace} become {@code members}. */
+  public static void recordFormerMembers(
+      NamespaceRecord.Builder namespace, List<NodeAddress> members) {
+    List<NodeAddress> former =
+        Stream.concat(
+                namespace.getUncheckedNodesList().stream(), namespace.getMembersList().stream())
+            .filter(node -> !members.contains(node))
+            .distinct()
+            .toList();
+    namespace.clearUncheckedNodes().addAllUncheckedNodes(former);
   }
 
   public static boolean isLost(NamespaceRecord namespace) {

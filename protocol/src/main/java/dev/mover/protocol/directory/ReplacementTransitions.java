@@ -7,7 +7,6 @@ import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.NamespaceRecord;
 import dev.mover.protocol.NodeAddress;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Assigns spares to namespaces, and keeps the list of former members. Coordinators may disagree
@@ -78,10 +77,9 @@ final class ReplacementTransitions {
 
   private List<NamespaceRecord> findFormerNamespaces(String nodeId) {
     return tables.namespaces.listAll("").stream()
-        .filter(
-            namespace ->
-                namespace.getUncheckedNodesList().stream()
-                    .anyMatch(node -> node.getNodeId().equals(nodeId)))
+        .filter(namespace ->
+            namespace.getUncheckedNodesList().stream()
+                .anyMatch(node -> node.getNodeId().equals(nodeId)))
         .toList();
   }
 
@@ -97,16 +95,5 @@ final class ReplacementTransitions {
                       .toList())
               .build());
     }
-  }
-
-  /** Call before the members of {@code namespace} become {@code members}. */
-  static void recordFormerMembers(NamespaceRecord.Builder namespace, List<NodeAddress> members) {
-    List<NodeAddress> former =
-        Stream.concat(
-                namespace.getUncheckedNodesList().stream(), namespace.getMembersList().stream())
-            .filter(node -> !members.contains(node))
-            .distinct()
-            .toList();
-    namespace.clearUncheckedNodes().addAllUncheckedNodes(former);
   }
 }

@@ -66,5 +66,4 @@ The cost of a tiny volume is not measured.
 ## The storage interfaces
 
 `CopyStore` and `ResourceStore` are split by job and have no defaults, and no caller tests a store's class.
-`RestoreTransaction` covers only new replicas from whole snapshots. Folding `rebase/`, `undo/` and `mover-undo/` into it would delete no code, because a start must still recover those directories in the data of 0.3.0,
-and a large restore needs its files at their final path to resume and to relay.
+`RestoreTransaction` began with new replicas from whole snapshots, and now [runs every restore](restore-and-catch-up.md#one-transaction).

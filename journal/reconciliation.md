@@ -13,7 +13,7 @@ The rule of `directory rebuild` now serves every case: the activated copy with t
 - **The directory** logs the id of the history that it has reconciled, and serves only while that is its present one. Its pass is that of
   `directory rebuild`, with its remaining record as one more input of `ReconciliationPlanner`.
 - **A namespace** (`NamespaceReconciler`) asks the directory, which stands in for the other namespaces only once it has read all of them. Without
-  the directory, it reads their listings itself, and only holds copies.
+  the directory, it asks them itself, and only fences copies.
 - **`Supersede`** replaces the sequence `Abort`, `Pin`, `Seal`, `Retire`. By reading, that sequence could not work below an epoch floor, which rejects the `Pin`.
 
 | Question | Chosen | Rejected |
@@ -65,22 +65,50 @@ The aim was less code than 0.3.0 had, and it is missed. The first count, 2,845 l
 | The directory | `ReconciliationPlanner`, `DirectoryReconciler`, `RebuildTransitions`, `RelistTransitions`, `CopyScanner`, `BackupSurvey`; formerly `RebuildPlanner`, `DirectoryRebuild` | 1,238 | 1,552 | 1,577 |
 | `declare-lost` | `LostResourceSettler`, `LossDeclaration`, `LossView`, `GatewayFence`, `RemovalTransitions`, `RecoveryRules` | 1,096 | 1,099 | 1,099 |
 
-The directory's part grew because it had no reconciliation to replace. A reading for duplication found too little to close the gap, so none of it was changed:
+New features then brought these classes to 3,319 lines. Removing the duplicates that a second reading found left 3,139, so **the aim is still missed by 209 lines.** The estimate before that work was 350 lines saved.
 
-| Candidate | Lines saved (estimated) | Finding |
+| Removed | Replaced by |
+|---|---|
+| Two formulas for the epoch floor | One. A repeated rebuild now raises the floor again, which is harmless |
+| Two sequences of a pass, and three loops that split commands into entries | `runPass`, and `LocalDirectory.executeAll` |
+| The directory's ids disguised as a namespace's listing, and a second lookup of each | A merge with its pages |
+| `RelistTransitions`' own name check and move record | Those of `ReconcileResource`. The first reading was wrong that it only replays: the sweep proposes it |
+| A second step that applied operators' requests to a planned move | The planner, so a recovery now honours a release or cancellation too |
+| A namespace's scan of every other namespace's copies | One lookup by its own resource ids |
+| Copies of `readCopy`, `findResource`, the end of a drain and the check for silent gateways | One of each |
+
+That commit removed 754 production lines and added 593 in all modules, the lookup included. The directory's part is larger than in 0.3.0 because there was no reconciliation to replace. These were not done:
+
+| Candidate | Lines saved (estimated) | Why not |
 |---|---|---|
 | `LostResourceSettler` beside the reconciliation | 0 | They share no decision. It starts moves from old copies and reports their outcomes; the planner chooses among copies and moves no data |
+| `NamespaceReconciler` through the planner | 40 | They decide differently: the directory continues an open move, and a source that may have lost entries must abort it |
 | One flag for `close_unconfirmed` and `closed_before_recovery` | 0 | Stored records of 0.3.0 have both. The first always keeps a copy, the second only if the directory's hint is derived |
-| `RelistTransitions` through `RestoreResource` | 40 | It only replays entries of 0.3.0, whose results must not change |
-| `CopyScanner` on a library's merge | 40 | Its pages throw checked exceptions |
-| One form of a resource's outcome, for the directory and the API | 25 | |
 | One survey of the backups, for the directory and a namespace | 25 | The directory's also merges heartbeats |
-| No reconciliation without the directory | 85 | A forced namespace could not serve while the directory is down, which 0.3.0 can |
+| One query for the resources of a lost namespace | 25 | It would read the whole directory twice |
+| Merging small classes | 60 | It saves imports and constructors, and no logic |
+| No reconciliation without the directory | 75 | A forced namespace could not serve while the directory is down, which 0.3.0 can |
+
+## Tombstones
+
+Without the directory, a namespace first read the others' listings, which omit deleted copies. In seed 3786, a source lost its `Seal`, found nothing because the successor had been purged, and served. The destination then lost the `Purge`.
+A copy that moved on and was reclaimed during the scan was missed in the same way. Every successor leaves a record for ever, so the namespace now asks for all records of its own resources, tombstones included.
+Paging through the tombstone file was rejected, because its offsets differ between members and the leader may change. Each request, for 10,000 resources, reads that file once. A namespace of 0.3.0 still answers with its listing.
+
+## Names
+
+| Word | Meaning in recovery and storage | Renamed |
+|---|---|---|
+| hold | A request or a move waits | `HoldClients` is `SetRecoveryFence`; space is claimed, and payloads are retained |
+| restore | A replica is made equal to a snapshot | `RestoreResource` is `ReconcileResource`; backups are merged, and checkpoints loaded |
+| rebuild | An operator forms a group anew from what survives | A pack is reconstructed |
+
+The released interface keeps `repo restore`, and the manual still calls the import of an export a restore.
 
 ## What remains
 
 - [lost-create-loses-name](bugs/lost-create-loses-name.md) and [old-directory-disk-skips-pass](bugs/old-directory-disk-skips-pass.md).
-- Without the directory, a namespace sees only listings. It misses a later copy that was purged, or that moved and was reclaimed during the scan. Writes until the directory answers then end in a DIVERGED copy. One seed in 6,000 reached this, with losses in three groups.
+- [delayed-purge-report-unlists-copy](bugs/delayed-purge-report-unlists-copy.md).
 - A copy that 0.3.0 left unlisted wins at the directory's next recovery, if its epoch is higher. The other is kept as DIVERGED.
 - A destination that loses its own `Activate` is still unavailable until its old copy is imported.
 - The time of a pass in a large cluster was not measured. It reads what `directory rebuild` reads, and writes only the differences.

@@ -40,7 +40,10 @@ A namespace that has lost `FinishFork` must not transfer again, since a snapshot
 ## Export
 
 A copy for each export would need space and time even for an idle volume. The export therefore reads directly, checks the version each second, and starts again from a snapshot after the first write.
-At worst it reads the volume twice. A killed client leaves its snapshot listed; an expiry in the directory was not built.
+At worst it reads the volume twice.
+
+A killed client at first left its snapshot. It now renews a lease in the directory, and gateways close and purge the snapshot after that. A fixed expiry would fail long exports. A cleanup by the next export might never run,
+and one by the gateway when a connection ends would not survive that gateway. A directory rebuild forgets the lease, and the snapshot then stays.
 
 ## Growth
 

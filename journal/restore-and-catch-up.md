@@ -13,6 +13,14 @@ Three features copy a replica while it is being written: a move, a member behind
 - **One flat `copies/` directory, named by id and epoch.** A return move cannot collide with its own old copy, no user's text reaches a path, and concurrent creates share one directory fsync.
 - **Rename to `trash/` before unlinking.** Otherwise a crash during the unlink leaves half a replica, which the redo of earlier writes would open.
 
+## One transaction
+
+`RestoreTransaction` now begins, commits and recovers every restore. A repair from an old copy had a class of its own, and was built in `rebase/`, where a partial replica was told from a complete one only by whether its path was free.
+It is now built in `incoming/`, like a batch, and the rename to `rebase/` is its commit.
+
+A single form on disk was rejected. A large restore must write at the final path to resume, to relay and to write only the difference, and its undo data is per format: chunks in `undo/`, refs in `mover-undo/`.
+A start must also recover those in the data of 0.3.0. `restored/` is not an unfinished restore: it records the term of a finished one.
+
 ## Mistakes caught in design
 
 - The first rule for a member that cannot flush a replica was "truncate the log once the others have applied it". If all three fail to flush, as on one full disk, that loses the write. The others must report it flushed.

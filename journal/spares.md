@@ -22,4 +22,8 @@ The timer runs only while the other two members report, and the coordinator call
 
 The first version forgot a spare that died after it had stored its assignment and before it had joined. It was then neither a spare nor a member, and `cluster up` waited for it. An abandoned spare is now listed as unchecked.
 
+A directory rebuild within a second of the assignment lost it, because the backup lags. The spare had become a storage node that no record named. Waiting for the backup would not cover a directory that loses entries.
+Such a node now reports that it is unused, and is the first choice for its namespace. The first attempt used a flag, and the coordinator then called an empty address for ever: a storage node's heartbeat has none.
+A rebuild also lists a member as former if the heartbeats show that it has left since the backup.
+
 Directory members are not replaced: their addresses are in every node's configuration.

@@ -95,6 +95,8 @@ Without the directory, a namespace first read the others' listings, which omit d
 A copy that moved on and was reclaimed during the scan was missed in the same way. Every successor leaves a record for ever, so the namespace now asks for all records of its own resources, tombstones included.
 Paging through the tombstone file was rejected, because its offsets differ between members and the leader may change. Each request, for 10,000 resources, reads that file once. A namespace of 0.3.0 still answers with its listing.
 
+Seed 22016830 then showed a fence that a former leader had proposed, and that was applied after the next leader's attempt had ended. Nothing released it. A recovered group's leader now starts an attempt whenever a copy is fenced.
+
 ## Names
 
 | Word | Meaning in recovery and storage | Renamed |

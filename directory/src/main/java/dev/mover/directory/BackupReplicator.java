@@ -163,12 +163,13 @@ final class BackupReplicator {
       BackupReport.Namespace.Builder entry =
           report.addNamespacesBuilder().setName(namespace.getRecord().getName());
       findStatus(namespace)
-          .ifPresent(status ->
-              entry
-                  .setStatus(status)
-                  .setCurrent(
-                      isCurrent(status, configuration, current)
-                          && status.getSshKeyChecksum() == sshKeyChecksum));
+          .ifPresent(
+              status ->
+                  entry
+                      .setStatus(status)
+                      .setCurrent(
+                          isCurrent(status, configuration, current)
+                              && status.getSshKeyChecksum() == sshKeyChecksum));
     }
     return report.build();
   }

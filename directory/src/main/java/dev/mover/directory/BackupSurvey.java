@@ -66,9 +66,10 @@ final class BackupSurvey {
   /** Returns the namespaces in use that do not answer, or cannot apply Supersede. */
   Set<String> listUnusableNamespaces() {
     Set<String> names = new TreeSet<>(Sets.filter(namespaces.keySet(), this::isInUse));
-    names.removeIf(name ->
-        responses.containsKey(name)
-            && responses.get(name).getFeatureLevel() >= FeatureLevel.RELEASE_0_4);
+    names.removeIf(
+        name ->
+            responses.containsKey(name)
+                && responses.get(name).getFeatureLevel() >= FeatureLevel.RELEASE_0_4);
     return names;
   }
 
@@ -138,10 +139,11 @@ final class BackupSurvey {
     DirectoryConfiguration local =
         directory
             .store()
-            .read(state ->
-                isRecovery || state.isRebuilding()
-                    ? state.describeConfiguration()
-                    : DirectoryConfiguration.getDefaultInstance());
+            .read(
+                state ->
+                    isRecovery || state.isRebuilding()
+                        ? state.describeConfiguration()
+                        : DirectoryConfiguration.getDefaultInstance());
     namespaces.clear();
     latest.getNamespacesList().forEach(namespace -> namespaces.put(namespace.getName(), namespace));
     for (NamespaceRecord own : local.getNamespacesList()) {

@@ -271,21 +271,25 @@ public final class DirectoryClient {
             .setVersion(BuildVersion.CURRENT)
             .build();
     for (String address : getAddresses()) {
-      Thread.startVirtualThread(() -> {
-        try {
-          HeartbeatResponse response =
-              group
-                  .getRpcClient()
-                  .call(
-                      address, DirectoryMethods.HEARTBEAT.toReadOnly(), request, HEARTBEAT_TIMEOUT);
-          if (!response.getDirectoryId().isEmpty()) {
-            directoryId.set(response.getDirectoryId());
-          }
-          listener.acceptResponse(response);
-        } catch (RpcException e) {
-          LOG.debug("Heartbeat to {} failed: {}", address, e.getMessage());
-        }
-      });
+      Thread.startVirtualThread(
+          () -> {
+            try {
+              HeartbeatResponse response =
+                  group
+                      .getRpcClient()
+                      .call(
+                          address,
+                          DirectoryMethods.HEARTBEAT.toReadOnly(),
+                          request,
+                          HEARTBEAT_TIMEOUT);
+              if (!response.getDirectoryId().isEmpty()) {
+                directoryId.set(response.getDirectoryId());
+              }
+              listener.acceptResponse(response);
+            } catch (RpcException e) {
+              LOG.debug("Heartbeat to {} failed: {}", address, e.getMessage());
+            }
+          });
     }
   }
 
@@ -303,10 +307,11 @@ public final class DirectoryClient {
             .filter(member -> member.getNodeId().equals(view.getDirectoryLeaderId()))
             .map(NodeAddress::getAddress)
             .findFirst()
-            .orElseThrow(() ->
-                new RpcException(
-                    RpcException.Status.UNAVAILABLE,
-                    "the directory's leader is leaving the group"));
+            .orElseThrow(
+                () ->
+                    new RpcException(
+                        RpcException.Status.UNAVAILABLE,
+                        "the directory's leader is leaving the group"));
     return group
         .getRpcClient()
         .call(leaderAddress, DirectoryMethods.REBUILD, request, REBUILD_TIMEOUT);

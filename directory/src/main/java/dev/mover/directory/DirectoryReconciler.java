@@ -287,10 +287,11 @@ final class DirectoryReconciler {
     if (!request.getDryRun()) {
       List<DirectoryCommand> commands =
           batch.stream()
-              .map(command ->
-                  createCommand()
-                      .setReconcileResource(command.toBuilder().setWritesSubstitute(true))
-                      .build())
+              .map(
+                  command ->
+                      createCommand()
+                          .setReconcileResource(command.toBuilder().setWritesSubstitute(true))
+                          .build())
               .toList();
       resources =
           directory.executeAll(commands).stream().map(DirectoryResult::getResource).toList();

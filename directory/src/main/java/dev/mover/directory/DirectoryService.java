@@ -204,8 +204,9 @@ final class DirectoryService implements Closeable {
   private void assignNamespaces(DirectoryBatch.Builder batch) throws IOException {
     List<DirectoryCommand.Builder> unassigned =
         batch.getCommandsBuilderList().stream()
-            .filter(command ->
-                command.hasReserveName() && command.getReserveName().getNamespace().isEmpty())
+            .filter(
+                command ->
+                    command.hasReserveName() && command.getReserveName().getNamespace().isEmpty())
             .toList();
     if (unassigned.isEmpty()) {
       return;
@@ -220,10 +221,11 @@ final class DirectoryService implements Closeable {
     Placement reported = new Placement(open);
     boolean hasCandidate =
         unassigned.stream()
-            .allMatch(command ->
-                reported
-                    .chooseNamespace(command.getReserveName().getName(), 0, _ -> true)
-                    .isPresent());
+            .allMatch(
+                command ->
+                    reported
+                        .chooseNamespace(command.getReserveName().getName(), 0, _ -> true)
+                        .isPresent());
     Placement placement =
         new Placement(hasCandidate ? open : redundancyCheck.confirmShortages(open));
     for (DirectoryCommand.Builder command : unassigned) {
@@ -278,12 +280,13 @@ final class DirectoryService implements Closeable {
     awaitServingState();
     long historyId = log.awaitHistoryPosition().historyId();
     int limit = Math.clamp(request.getLimit(), 1, PAGE_SIZE);
-    return store.read(state ->
-        ListChangedRoutesResponse.newBuilder()
-            .setHistoryId(historyId)
-            .setChanges(state.listChanges(request.getAfter(), limit))
-            .setEnd(state.getPosition())
-            .build());
+    return store.read(
+        state ->
+            ListChangedRoutesResponse.newBuilder()
+                .setHistoryId(historyId)
+                .setChanges(state.listChanges(request.getAfter(), limit))
+                .setEnd(state.getPosition())
+                .build());
   }
 
   /**

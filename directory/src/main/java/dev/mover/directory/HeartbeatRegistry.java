@@ -123,8 +123,9 @@ final class HeartbeatRegistry {
   NamespaceStatus getStatus(NamespaceRecord namespace) {
     List<StorageReport> allReports =
         namespace.getMembersList().stream()
-            .map(member ->
-                List.of(NodeRole.STORAGE.toString(), namespace.getName(), member.getNodeId()))
+            .map(
+                member ->
+                    List.of(NodeRole.STORAGE.toString(), namespace.getName(), member.getNodeId()))
             .flatMap(key -> Stream.ofNullable(heartbeats.getIfPresent(key)))
             .map(NodeHeartbeat::getStorage)
             .toList();

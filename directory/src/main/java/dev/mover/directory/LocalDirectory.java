@@ -80,13 +80,14 @@ record LocalDirectory(
   /** The log index is read first, so that it never claims a later content. */
   DirectoryBackup.Configuration readConfiguration() throws IOException {
     long logIndex = log.getStatus().appliedIndex();
-    return store.read(state ->
-        DirectoryBackup.Configuration.newBuilder()
-            .setDirectoryId(state.getPosition().getDirectoryId())
-            .setEpochFloor(state.getEpochFloor())
-            .setLogIndex(logIndex)
-            .setContent(state.describeConfiguration().toByteString())
-            .build());
+    return store.read(
+        state ->
+            DirectoryBackup.Configuration.newBuilder()
+                .setDirectoryId(state.getPosition().getDirectoryId())
+                .setEpochFloor(state.getEpochFloor())
+                .setLogIndex(logIndex)
+                .setContent(state.describeConfiguration().toByteString())
+                .build());
   }
 
   NamespaceClient connect(NamespaceRecord namespace) {

@@ -134,10 +134,11 @@ final class BackupServiceTest {
     while (!namespaces.isEmpty()) {
       namespaces.removeLast().close();
     }
-    assertThatThrownBy(() ->
-            client
-                .withTimeout(Duration.ofSeconds(8))
-                .execute(BackupReplicator.createRevocation("a")))
+    assertThatThrownBy(
+            () ->
+                client
+                    .withTimeout(Duration.ofSeconds(8))
+                    .execute(BackupReplicator.createRevocation("a")))
         .isInstanceOf(RpcException.class);
   }
 

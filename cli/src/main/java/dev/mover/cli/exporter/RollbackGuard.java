@@ -127,10 +127,11 @@ public record RollbackGuard(ExportDirectory output, Consumer<String> warnings) {
     Set<ObjectId> unrecordedIds = new HashSet<>(ids);
     source
         .openReflog()
-        .visitOwnEntries(entry -> {
-          unrecordedIds.remove(ObjectId.fromString(entry.path("oldId").asText()));
-          return !unrecordedIds.isEmpty();
-        });
+        .visitOwnEntries(
+            entry -> {
+              unrecordedIds.remove(ObjectId.fromString(entry.path("oldId").asText()));
+              return !unrecordedIds.isEmpty();
+            });
     return !source.hasObjects(unrecordedIds);
   }
 

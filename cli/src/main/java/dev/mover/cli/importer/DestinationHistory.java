@@ -61,13 +61,14 @@ record DestinationHistory(ReflogClient reflog) {
   /** Visits the updates of {@code names}, newest first, without those restored from elsewhere. */
   private void visitUpdates(Set<String> names, UpdateVisitor visitor) throws IOException {
     Set<String> remainingNames = new HashSet<>(names);
-    reflog.visitOwnEntries(entry -> {
-      Update update = parseUpdate(entry);
-      if (remainingNames.contains(update.name()) && !visitor.visitUpdate(update)) {
-        remainingNames.remove(update.name());
-      }
-      return !remainingNames.isEmpty();
-    });
+    reflog.visitOwnEntries(
+        entry -> {
+          Update update = parseUpdate(entry);
+          if (remainingNames.contains(update.name()) && !visitor.visitUpdate(update)) {
+            remainingNames.remove(update.name());
+          }
+          return !remainingNames.isEmpty();
+        });
   }
 
   private static Update parseUpdate(JsonNode entry) {

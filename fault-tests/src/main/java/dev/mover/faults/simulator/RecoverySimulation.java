@@ -3,6 +3,7 @@ package dev.mover.faults.simulator;
 import dev.mover.protocol.DirectoryCommand;
 import dev.mover.protocol.FeatureLevel;
 import dev.mover.protocol.NamespaceRecord;
+import dev.mover.protocol.recovery.NamespaceReconciler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -97,8 +98,21 @@ final class RecoverySimulation {
         () -> {
           if (!log.isLost() && !new SimulatedNamespaceRecovery(cluster, log).reconcileCopies()) {
             repeatAttempts(log);
+          } else {
+            awaitFences(log);
           }
         });
+  }
+
+  private void awaitFences(NamespaceLog log) {
+    if (log.isLost()) {
+      return;
+    }
+    if (NamespaceReconciler.hasFences(log.getState())) {
+      repeatAttempts(log);
+    } else {
+      loop.scheduleAction(CHECK_INTERVAL_MILLIS, () -> awaitFences(log));
+    }
   }
 
   private void startDirectoryLosses() {

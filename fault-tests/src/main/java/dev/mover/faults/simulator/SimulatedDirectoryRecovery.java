@@ -129,8 +129,9 @@ final class SimulatedDirectoryRecovery {
 
   private void executeCommand(DirectoryCommand.Builder command) throws IOException {
     String rejection =
-        calls.awaitReply((onReply, _) ->
-            onReply.accept(cluster.applyDirectoryCommand(command.build()).getRejection()));
+        calls.awaitReply(
+            (onReply, _) ->
+                onReply.accept(cluster.applyDirectoryCommand(command.build()).getRejection()));
     InvariantViolation.checkInvariant(
         rejection.isEmpty(), "the directory rejected a pass: " + rejection, command);
   }

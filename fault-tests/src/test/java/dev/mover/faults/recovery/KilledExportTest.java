@@ -65,9 +65,10 @@ final class KilledExportTest {
                   .getJson("/events")
                   .get("items")
                   .valueStream()
-                  .anyMatch(event ->
-                      event.get("action").asText().equals("resource.purge")
-                          && event.get("subject").asText().startsWith("data.export-")));
+                  .anyMatch(
+                      event ->
+                          event.get("action").asText().equals("resource.purge")
+                              && event.get("subject").asText().startsWith("data.export-")));
       assertThat(gateway.getJson("/volumes").get("items").findValuesAsText("name"))
           .containsExactly("data", "data.kept");
       volume.assertContent();

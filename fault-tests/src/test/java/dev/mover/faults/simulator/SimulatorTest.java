@@ -28,6 +28,14 @@ final class SimulatorTest {
     assertThat(Simulation.runSeed(3_786).failure()).isEmpty();
   }
 
+  /**
+   * In this seed, the fence of a former leader is applied after its successor's attempt has ended.
+   */
+  @Test
+  void releasesAFenceThatFollowsTheReconciliation() {
+    assertThat(Simulation.runSeed(22_016_830).failure()).isEmpty();
+  }
+
   @Test
   void keepsEveryInvariantAndConverges() {
     Simulator.Summary summary = Simulator.runSeeds(1, SEED_COUNT);
@@ -147,11 +155,12 @@ final class SimulatorTest {
     ResourceRecord resource = cluster.readDirectory(Queries.findByName(name)).getResources(0);
     List<String> namespaces = SimulatedCluster.NAMESPACES;
     int sourceIndex = namespaces.indexOf(resource.getRoute().getNamespace());
-    cluster.sendCommand(command ->
-        command
-            .getBeginMoveBuilder()
-            .setMoveId(cluster.getLoop().generateId())
-            .setResourceId(resource.getId())
-            .setDestination(namespaces.get((sourceIndex + 1) % namespaces.size())));
+    cluster.sendCommand(
+        command ->
+            command
+                .getBeginMoveBuilder()
+                .setMoveId(cluster.getLoop().generateId())
+                .setResourceId(resource.getId())
+                .setDestination(namespaces.get((sourceIndex + 1) % namespaces.size())));
   }
 }

@@ -112,9 +112,10 @@ final class DirectoryQueries {
     scan(tables.resourceIndex, prefix, query, page)
         .map(tables.resources::get)
         .filter(Resources::isLive)
-        .filter(resource ->
-            filter.getKind() == ResourceKind.RESOURCE_KIND_UNSPECIFIED
-                || filter.getKind() == resource.getSpec().getKind())
+        .filter(
+            resource ->
+                filter.getKind() == ResourceKind.RESOURCE_KIND_UNSPECIFIED
+                    || filter.getKind() == resource.getSpec().getKind())
         .forEach(page::addResources);
   }
 
@@ -136,12 +137,14 @@ final class DirectoryQueries {
     ListMoves filter = query.getMoves();
     scan(tables.moveIndex, selectMoveIndex(filter), skipToLatestMoves(query), page)
         .map(tables.moves::get)
-        .filter(move ->
-            filter.getState() == MoveRecord.State.STATE_UNSPECIFIED
-                || filter.getState() == move.getState())
-        .filter(move ->
-            filter.getSourceNamespace().isEmpty()
-                || filter.getSourceNamespace().equals(move.getSource().getNamespace()))
+        .filter(
+            move ->
+                filter.getState() == MoveRecord.State.STATE_UNSPECIFIED
+                    || filter.getState() == move.getState())
+        .filter(
+            move ->
+                filter.getSourceNamespace().isEmpty()
+                    || filter.getSourceNamespace().equals(move.getSource().getNamespace()))
         .forEach(page::addMoves);
   }
 

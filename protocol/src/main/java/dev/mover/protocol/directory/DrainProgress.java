@@ -222,10 +222,11 @@ final class DrainProgress {
     tables
         .drainFailures
         .find(key)
-        .ifPresent(failure -> {
-          tables.drainFailures.delete(key);
-          drain.setFailedCount(drain.getFailedCount() - (failure.getPermanent() ? 1 : 0));
-        });
+        .ifPresent(
+            failure -> {
+              tables.drainFailures.delete(key);
+              drain.setFailedCount(drain.getFailedCount() - (failure.getPermanent() ? 1 : 0));
+            });
   }
 
   private boolean removeTarget(DrainRecord.Builder drain, String resourceId) {
@@ -241,11 +242,12 @@ final class DrainProgress {
   private void updateDrain(Route route, Consumer<DrainRecord.Builder> update) {
     findIncompleteDrain(route.getNamespace())
         .map(DrainRecord::toBuilder)
-        .ifPresent(drain -> {
-          update.accept(drain);
-          tables.drains.put(drain.getNamespace(), drain.build());
-          markChanged(drain.getNamespace());
-        });
+        .ifPresent(
+            drain -> {
+              update.accept(drain);
+              tables.drains.put(drain.getNamespace(), drain.build());
+              markChanged(drain.getNamespace());
+            });
   }
 
   private Optional<DrainRecord> findIncompleteDrain(String namespace) {

@@ -77,9 +77,10 @@ final class ReplacementTransitions {
 
   private List<NamespaceRecord> findFormerNamespaces(String nodeId) {
     return tables.namespaces.listAll("").stream()
-        .filter(namespace ->
-            namespace.getUncheckedNodesList().stream()
-                .anyMatch(node -> node.getNodeId().equals(nodeId)))
+        .filter(
+            namespace ->
+                namespace.getUncheckedNodesList().stream()
+                    .anyMatch(node -> node.getNodeId().equals(nodeId)))
         .toList();
   }
 

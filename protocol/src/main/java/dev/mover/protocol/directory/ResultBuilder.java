@@ -91,11 +91,12 @@ final class ResultBuilder {
     tables
         .moves
         .find(id)
-        .ifPresent(move -> {
-          result.setMove(move);
-          addResource(move.getResourceId());
-          addDrain(move.getDrainId());
-        });
+        .ifPresent(
+            move -> {
+              result.setMove(move);
+              addResource(move.getResourceId());
+              addDrain(move.getDrainId());
+            });
   }
 
   private void addDrain(String id) {

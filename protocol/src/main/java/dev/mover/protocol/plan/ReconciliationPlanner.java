@@ -113,9 +113,10 @@ public final class ReconciliationPlanner {
     }
     return listRoutes().stream()
         .filter(route -> !dryRun && !pass.unreadNamespaces().contains(route.getNamespace()))
-        .<Step.NamespaceStep>flatMap(route ->
-            planCommand(route).stream()
-                .map(command -> new Step.Execute(route.getNamespace(), command)))
+        .<Step.NamespaceStep>flatMap(
+            route ->
+                planCommand(route).stream()
+                    .map(command -> new Step.Execute(route.getNamespace(), command)))
         .findFirst();
   }
 
@@ -168,9 +169,10 @@ public final class ReconciliationPlanner {
         namespaces.stream().filter(Namespaces::isBeingSettled).findFirst();
     if (!isUnavailable()
         || namespaces.stream()
-            .noneMatch(namespace ->
-                namespace.getName().equals(route.getNamespace())
-                    && wasEmptied(namespace, lostNamespace.isPresent()))) {
+            .noneMatch(
+                namespace ->
+                    namespace.getName().equals(route.getNamespace())
+                        && wasEmptied(namespace, lostNamespace.isPresent()))) {
       return false;
     }
     CopyRecord.Builder tombstone =
@@ -202,11 +204,12 @@ public final class ReconciliationPlanner {
         && namespace.getFencedIncarnationIdsCount() > 0
         && existingRoutes.stream()
             .map(route -> getRecord(route).getState())
-            .allMatch(state ->
-                state == CopyState.DIVERGED
-                    || state == CopyState.DELETED
-                    || (hasLostNamespace
-                        && (state == CopyState.RETIRED || state == CopyState.QUARANTINED)));
+            .allMatch(
+                state ->
+                    state == CopyState.DIVERGED
+                        || state == CopyState.DELETED
+                        || (hasLostNamespace
+                            && (state == CopyState.RETIRED || state == CopyState.QUARANTINED)));
   }
 
   /** Call after the last step. Returns empty if the directory has nothing to change. */
@@ -411,11 +414,12 @@ public final class ReconciliationPlanner {
     return listRoutes().stream()
         .filter(other -> isMoveDestination(getRecord(other)))
         .filter(other -> getRecord(other).getPredecessor().equals(route) && !isPurged(route))
-        .filter(other ->
-            Copies.isSealedFor(source, other.getEpoch())
-                || (!Resources.hasEndedMove(listed, other.getEpoch())
-                    && (source.getState() == CopyState.ABSENT
-                        || Copies.isPinnedBy(source, other.getEpoch()))))
+        .filter(
+            other ->
+                Copies.isSealedFor(source, other.getEpoch())
+                    || (!Resources.hasEndedMove(listed, other.getEpoch())
+                        && (source.getState() == CopyState.ABSENT
+                            || Copies.isPinnedBy(source, other.getEpoch()))))
         .max(EPOCH_ORDER);
   }
 

@@ -67,9 +67,10 @@ public final class ReplacementPlanner {
       }
       nodes.stream()
           .filter(this::isSilent)
-          .forEach(node ->
-              silentSinceMillisById.put(
-                  node.getNodeId(), previous.getOrDefault(node.getNodeId(), nowMillis)));
+          .forEach(
+              node ->
+                  silentSinceMillisById.put(
+                      node.getNodeId(), previous.getOrDefault(node.getNodeId(), nowMillis)));
     }
   }
 
@@ -126,15 +127,16 @@ public final class ReplacementPlanner {
     return failure
         .spare()
         .filter(_ -> replacing.size() < maxCount + idleCount)
-        .map(spare ->
-            BeginReplacement.newBuilder()
-                .setNamespace(failure.namespace().getRecord().getName())
-                .setReplacement(
-                    NamespaceRecord.Replacement.newBuilder()
-                        .setOldNodeId(failure.member().getNodeId())
-                        .setSpare(spare))
-                .setMaxCount(Math.toIntExact(maxCount + idleCount))
-                .build());
+        .map(
+            spare ->
+                BeginReplacement.newBuilder()
+                    .setNamespace(failure.namespace().getRecord().getName())
+                    .setReplacement(
+                        NamespaceRecord.Replacement.newBuilder()
+                            .setOldNodeId(failure.member().getNodeId())
+                            .setSpare(spare))
+                    .setMaxCount(Math.toIntExact(maxCount + idleCount))
+                    .build());
   }
 
   private boolean isSilent(NodeAddress node) {

@@ -99,7 +99,14 @@ public final class NamespaceReconciler {
   }
 
   /**
-   * Returns whether no further attempt is needed in this history.
+   * An abandoned attempt may set a fence after a later one has ended, so this is checked for ever.
+   */
+  public static boolean hasFences(NamespaceStateMachine state) {
+    return state.getRecords().stream().anyMatch(Admission::hasRecoveryFence);
+  }
+
+  /**
+   * Returns whether no further attempt is needed in this history, unless {@link #hasFences}.
    *
    * @param check names the present history
    * @param isServing the log has a SealCheck of that history
@@ -139,7 +146,7 @@ public final class NamespaceReconciler {
       proposeCheck(check.setHasReadDirectory(true));
     }
     compareCopies(listCopies(Admission::hasRecoveryFence), /* callsDestinations= */ true);
-    return listCopies(Admission::hasRecoveryFence).isEmpty();
+    return !hasFences(state);
   }
 
   /** The directory may have lost a move or a create, whose commands only its floor rejects. */

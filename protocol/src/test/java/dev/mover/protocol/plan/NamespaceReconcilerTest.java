@@ -206,12 +206,13 @@ final class NamespaceReconcilerTest {
   }
 
   private void registerHistory() {
-    cluster.updateDirectory(command ->
-        command
-            .getRegisterNamespaceBuilder()
-            .setNamespace("ns-1")
-            .addMembers(NodeAddress.getDefaultInstance())
-            .setHistoryNumber(1));
+    cluster.updateDirectory(
+        command ->
+            command
+                .getRegisterNamespaceBuilder()
+                .setNamespace("ns-1")
+                .addMembers(NodeAddress.getDefaultInstance())
+                .setHistoryNumber(1));
   }
 
   private MoveRecord moveResource() {

@@ -173,12 +173,13 @@ final class RebuildPlannerTest {
     assertThat(cluster.getResource().getName()).isEqualTo("acme/app");
     assertThat(listRoles()).containsExactly(Role.CURRENT);
     DirectoryResult unchanged =
-        cluster.updateDirectory(command ->
-            command
-                .getBeginRenameBuilder()
-                .setResourceId(secondId)
-                .setExpectedName("acme/web")
-                .setNewName("acme/web"));
+        cluster.updateDirectory(
+            command ->
+                command
+                    .getBeginRenameBuilder()
+                    .setResourceId(secondId)
+                    .setExpectedName("acme/web")
+                    .setNewName("acme/web"));
     assertThat(unchanged.getResource().getName()).isEqualTo("acme/web");
   }
 
@@ -264,13 +265,14 @@ final class RebuildPlannerTest {
         later -> cluster.updateDirectory(command -> command.setReconcileResource(later)));
     cluster.updateDirectory(DirectoryCommand.Builder::getFinishRebuildBuilder);
 
-    cluster.updateDirectory(command ->
-        command
-            .getRegisterNamespaceBuilder()
-            .setNamespace("ns-1")
-            .setEstablished(true)
-            .setDirectoryId("erased")
-            .addMembersBuilder());
+    cluster.updateDirectory(
+        command ->
+            command
+                .getRegisterNamespaceBuilder()
+                .setNamespace("ns-1")
+                .setEstablished(true)
+                .setDirectoryId("erased")
+                .addMembersBuilder());
 
     assertThat(cluster.isDirectoryLost()).isFalse();
   }
@@ -324,15 +326,17 @@ final class RebuildPlannerTest {
                 .toList(),
             /* ownFloor= */ 0,
             /* lacksNamespace= */ false);
-    cluster.updateDirectory(command -> {
-      command.getBeginRebuildBuilder().setEpochFloor(floor);
-      NAMESPACES.forEach(name ->
-          command
-              .getBeginRebuildBuilder()
-              .addNamespacesBuilder()
-              .setName(name)
-              .setState(NamespaceRecord.State.OPEN));
-    });
+    cluster.updateDirectory(
+        command -> {
+          command.getBeginRebuildBuilder().setEpochFloor(floor);
+          NAMESPACES.forEach(
+              name ->
+                  command
+                      .getBeginRebuildBuilder()
+                      .addNamespacesBuilder()
+                      .setName(name)
+                      .setState(NamespaceRecord.State.OPEN));
+        });
     NamespaceCommand.Builder fence = NamespaceCommand.newBuilder();
     fence
         .getStoreBackupBuilder()

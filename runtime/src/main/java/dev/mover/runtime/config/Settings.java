@@ -271,10 +271,11 @@ public final class Settings {
 
   private Settings(Map<String, String> overrides) {
     this.overrides = Collections.unmodifiableSortedMap(new TreeMap<>(overrides));
-    DEFINITIONS.forEach((key, setting) ->
-        values.put(
-            key,
-            setting.parse(String.valueOf(overrides.getOrDefault(key, setting.defaultText())))));
+    DEFINITIONS.forEach(
+        (key, setting) ->
+            values.put(
+                key,
+                setting.parse(String.valueOf(overrides.getOrDefault(key, setting.defaultText())))));
   }
 
   /**

@@ -60,7 +60,8 @@ public final class NamespaceRecovery implements NamespaceReconciler.Environment 
     if (!status.leader() || history.isOriginal()) {
       return;
     }
-    if (history.getId() != reconciledHistoryId) {
+    if (history.getId() != reconciledHistoryId
+        || NamespaceReconciler.hasFences(state.getRecords())) {
       term = status.term();
       group.getLog().awaitReadIndex();
       SealCheck.Builder check =

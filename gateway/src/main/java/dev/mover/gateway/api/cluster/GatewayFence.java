@@ -59,8 +59,9 @@ record GatewayFence(LossDeclaration declaration, NamespaceRecord namespace) {
             .setSuspensionId(suspensionId);
     declaration.execute(command -> command.setSuspendNamespace(suspension));
     List<String> gatewayIds =
-        awaitConfirmations(gateway ->
-            gateway.getSuspensionIdsList().contains(suspensionId) || hasConfirmedLoss(gateway));
+        awaitConfirmations(
+            gateway ->
+                gateway.getSuspensionIdsList().contains(suspensionId) || hasConfirmedLoss(gateway));
     if (!gatewayIds.isEmpty()) {
       declaration.execute(command -> command.setSuspendNamespace(suspension.setCancel(true)));
       List<String> silentIds =

@@ -159,10 +159,11 @@ record LossDeclaration(
     }
     Optional<String> refusal =
         new MemberProbe(topology.getClient(namespace.getName()).getRpcClient(), namespace)
-            .findRunningMember(() ->
-                directory.getClusterView().getNamespacesList().stream()
-                    .flatMap(status -> status.getReportsList().stream())
-                    .toList());
+            .findRunningMember(
+                () ->
+                    directory.getClusterView().getNamespacesList().stream()
+                        .flatMap(status -> status.getReportsList().stream())
+                        .toList());
     if (refusal.isPresent()) {
       throw HttpError.refused(refusal.get());
     }

@@ -259,9 +259,10 @@ final class LostResourceSettler {
     return placement
         .chooseNamespace(
             name, previousMove.getProgress().getTotalBytes(), survivingNamespaces::contains)
-        .orElseThrow(() ->
-            HttpError.refused(
-                "no open namespace has space for the recovered copy, and the labels that placement rules require; open, label or add one"));
+        .orElseThrow(
+            () ->
+                HttpError.refused(
+                    "no open namespace has space for the recovered copy, and the labels that placement rules require; open, label or add one"));
   }
 
   private boolean isRoutedHere(ResourceRecord resource) {

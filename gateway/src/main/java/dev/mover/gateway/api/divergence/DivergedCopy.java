@@ -90,8 +90,10 @@ record DivergedCopy(MoveRecord move, InspectResponse inspection, NamespaceLocato
   List<ReplicaReport> listAbsentMismatches() {
     Set<String> storingNodeIds =
         getReports().stream()
-            .filter(report ->
-                hasFiles(report) || report.getCondition() == ReplicaReport.Condition.UNREACHABLE)
+            .filter(
+                report ->
+                    hasFiles(report)
+                        || report.getCondition() == ReplicaReport.Condition.UNREACHABLE)
             .map(ReplicaReport::getNodeId)
             .collect(Collectors.toSet());
     return listMismatches().stream()
@@ -208,9 +210,10 @@ record DivergedCopy(MoveRecord move, InspectResponse inspection, NamespaceLocato
         namespaces.getMembers(move.getSource().getNamespace()).stream()
             .filter(node -> node.getNodeId().equals(replica.getNodeId()))
             .findAny()
-            .orElseThrow(() ->
-                HttpError.unavailable(
-                    "the address of node " + replica.getNodeId() + " is not known yet"));
+            .orElseThrow(
+                () ->
+                    HttpError.unavailable(
+                        "the address of node " + replica.getNodeId() + " is not known yet"));
     RpcCall<Empty> call =
         getSourceClient().getRpcClient().open(member.getAddress(), method, request, BULK_TIMEOUT);
     try {

@@ -115,9 +115,10 @@ record RepositoryRecovery(
   public Optional<SavedView> saveReplica(ReplicaReport replica) throws IOException {
     Map<String, String> refs = readRefs(copy, replica, _ -> {});
     refs.entrySet()
-        .removeIf(ref ->
-            !ObjectId.isId(ref.getValue())
-                || ref.getValue().equals(baselineRefs.get(ref.getKey())));
+        .removeIf(
+            ref ->
+                !ObjectId.isId(ref.getValue())
+                    || ref.getValue().equals(baselineRefs.get(ref.getKey())));
     if (refs.isEmpty()) {
       return Optional.empty();
     }
@@ -138,15 +139,16 @@ record RepositoryRecovery(
       ReplicaReport replica, String prefix, Map<String, String> refs, ByteString selection)
       throws IOException {
     ByteString outcome =
-        sendPush(output -> {
-          writeCommands(prefix, refs, output);
-          try (RpcCall<Empty> export =
-              selection.isEmpty()
-                  ? copy.openExport(replica)
-                  : copy.openExport(replica, selection)) {
-            export.getResponseBody().transferTo(output);
-          }
-        });
+        sendPush(
+            output -> {
+              writeCommands(prefix, refs, output);
+              try (RpcCall<Empty> export =
+                  selection.isEmpty()
+                      ? copy.openExport(replica)
+                      : copy.openExport(replica, selection)) {
+                export.getResponseBody().transferTo(output);
+              }
+            });
     if (!outcome.isEmpty()) {
       throw HttpError.refused(
           "the refs of node "

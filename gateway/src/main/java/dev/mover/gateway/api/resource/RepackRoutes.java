@@ -219,10 +219,11 @@ public record RepackRoutes(
       InspectResponse copy, Predicate<ReplicaReport> condition) {
     return copy.getReportsList().stream()
         .filter(condition)
-        .map(report ->
-            report.getCondition() == ReplicaReport.Condition.INTACT
-                ? report.getNodeId()
-                : "%s (%s)".formatted(report.getNodeId(), report.getCondition()))
+        .map(
+            report ->
+                report.getCondition() == ReplicaReport.Condition.INTACT
+                    ? report.getNodeId()
+                    : "%s (%s)".formatted(report.getNodeId(), report.getCondition()))
         .toList();
   }
 

@@ -156,13 +156,15 @@ final class CapacityEstimator {
   }
 
   private void handleIntervalWithoutDelay(double seconds, boolean isBacklogged) {
-    boolean hasMixChanged = isLimitedByAnotherDimension();
-    if (hasMixChanged) {
+    boolean isOutdated =
+        isLimitedByAnotherDimension()
+            || dimensions.stream().anyMatch(DimensionLimit::isLimitOutdated);
+    if (isOutdated) {
       periodSeconds = MIN_PERIOD_SECONDS;
     }
     if (!isHolding) {
       dimensions.forEach(dimension -> dimension.raiseLimit(seconds, periodSeconds, isBacklogged));
-    } else if (hasMixChanged || remainingHoldSeconds <= 0) {
+    } else if (isOutdated || remainingHoldSeconds <= 0) {
       beginProbe();
     }
   }

@@ -82,6 +82,11 @@ final class DimensionLimit {
     return limit < capacity * MAX_CREDIT_FACTOR;
   }
 
+  /** Returns whether others sustain a use that no bucket's credit explains at this limit. */
+  boolean isLimitOutdated() {
+    return Math.min(throughput, sustainedThroughput) > MAX_CREDIT_FACTOR * limit;
+  }
+
   boolean exceedsLimit() {
     return throughput > limit;
   }

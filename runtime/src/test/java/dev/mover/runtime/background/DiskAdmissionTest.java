@@ -3,6 +3,7 @@ package dev.mover.runtime.background;
 import static dev.mover.runtime.background.SimulatedResource.STEP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import dev.mover.runtime.background.SimulatedResource.Model;
 import dev.mover.runtime.background.SimulatedResource.Result;
 import java.util.ArrayDeque;
@@ -236,6 +237,24 @@ class DiskAdmissionTest {
     disk.runFor(4);
 
     assertThat(disk.runFor(0.5).utilization()).isGreaterThan(0.5);
+  }
+
+  /** The clients stand for other nodes, whose use would leave this one only its reservation. */
+  @ParameterizedTest
+  @ValueSource(ints = {8, 12, 20, 25})
+  void useFarAboveTheLimitWithoutADelayRaisesIt(int slowSeconds) {
+    SimulatedResource disk = new SimulatedResource(Model.SERIAL, 60 * MIB, 16_000);
+    Node node = new Node(disk);
+    disk.runFor(slowSeconds);
+
+    disk.bytesPerSecond = 400 * MIB;
+    disk.clientRequestBytes = 64 << 10;
+    disk.clientRequestsPerSecond = 2000;
+    disk.runFor(2);
+
+    long initialCount = node.admissionCount;
+    disk.runFor(1);
+    assertThat(node.admissionCount - initialCount).isGreaterThan(100);
   }
 
   @ParameterizedTest

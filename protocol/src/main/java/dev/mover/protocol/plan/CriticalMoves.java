@@ -12,8 +12,11 @@ final class CriticalMoves {
   /** More would only compete with each other, and lengthen the source's queues. */
   private static final int MAX_COUNT = 4;
 
-  /** A move with less of the remaining bytes gets its share without help. */
-  private static final double MIN_REMAINING_FRACTION = 1.0 / 32;
+  /**
+   * A move that needs less than this can catch up later. Until then it must not delay the busy
+   * resources, whose clients use the source's links.
+   */
+  private static final double MIN_REQUIRED_BYTES_PER_SECOND = 32 << 20;
 
   /** A move should end this much sooner than the drain, since its read-back follows. */
   private static final double RATE_MARGIN_FACTOR = 2;
@@ -23,15 +26,14 @@ final class CriticalMoves {
   /** {@code drainBytesPerSecond} is the recent rate of all {@code moves} together. */
   static List<DrainMove> selectMoves(
       Collection<DrainMove> moves, long queuedBytes, double drainBytesPerSecond) {
-    double drainBytes =
-        (double) (queuedBytes + moves.stream().mapToLong(DrainMove::getRemainingBytes).sum());
+    long remainingBytes = queuedBytes + moves.stream().mapToLong(DrainMove::getRemainingBytes).sum();
+    double drainSeconds = (double) remainingBytes / drainBytesPerSecond;
     return moves.stream()
         .filter(move -> DrainMove.isBulk(move.getCandidate()))
-        .filter(move -> move.getRemainingBytes() > MIN_REMAINING_FRACTION * drainBytes)
+        .filter(move -> move.getRemainingBytes() / drainSeconds > MIN_REQUIRED_BYTES_PER_SECOND)
         .filter(
             move ->
-                move.getBytesPerSecond() * drainBytes
-                    <= RATE_MARGIN_FACTOR * move.getRemainingBytes() * drainBytesPerSecond)
+move.getBytesPerSecond() < RATE_MARGIN_FACTOR * move.getRemainingBytes() / drainSeconds)
         .sorted(Comparator.comparingLong(DrainMove::getRemainingBytes).reversed())
         .limit(MAX_COUNT)
         .toList();

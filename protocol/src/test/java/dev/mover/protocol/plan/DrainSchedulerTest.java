@@ -365,22 +365,20 @@ final class DrainSchedulerTest {
   }
 
   @Test
-  void moveIsCriticalUntilItsRateWouldEndItWellBeforeTheDrain() {
+  void moveIsCriticalIfItNeedsAHighRateThatItDoesNotGet() {
     NamespaceStatus[] namespaces = createDestinations(4);
-    setCandidates(4 * GIB, 4 * GIB + 1, 100 * MIB, 10 * MIB);
+    setCandidates(8 * GIB + 1, 8 * GIB, 100 * MIB, 10 * MIB);
     List<BeginMove> moves = beginMoves(namespaces);
-    scheduler.addCandidates(List.of(new Candidate("queued", 1, 20 * GIB, "acme/web")));
     BeginMove fast = moves.get(0);
     BeginMove slow = moves.get(1);
-    assertThat(scheduler.selectCriticalResources())
-        .containsExactly(fast.getResourceId(), slow.getResourceId());
-
     for (int second = 1; second <= 10; second++) {
-      recordTransfer(fast, 100 * MIB * second, Duration.ofSeconds(second));
+      recordTransfer(fast, 400 * MIB * second, Duration.ofSeconds(second));
       recordTransfer(slow, 10 * MIB * second, Duration.ofSeconds(second));
     }
-
     assertThat(scheduler.selectCriticalResources()).containsExactly(slow.getResourceId());
+
+    scheduler.addCandidates(List.of(new Candidate("queued", 1, 200 * GIB, "acme/web")));
+    assertThat(scheduler.selectCriticalResources()).isEmpty();
   }
 
   @Test
@@ -393,11 +391,13 @@ final class DrainSchedulerTest {
       namespaces[index] = status.build();
     }
     setCandidates(GIB);
-    assertThat(beginMoves(namespaces)).extracting(BeginMove::getDestination).containsOnly("ns-2");
+    BeginMove largest = beginMoves(namespaces).getFirst();
+    assertThat(largest.getDestination()).isEqualTo("ns-2");
 
     setCandidates(10 * MIB);
     assertThat(beginMoves(namespaces)).extracting(BeginMove::getDestination).containsOnly("ns-4");
 
+    transferForSeconds(List.of(largest), /* totalBytesPerSecond= */ 50 * MIB, /* startSeconds= */ 0);
     assertThat(scheduler.selectCriticalResources()).hasSize(1);
     setCandidates(1);
     assertThat(beginMoves(namespaces)).extracting(BeginMove::getDestination).containsOnly("ns-4");

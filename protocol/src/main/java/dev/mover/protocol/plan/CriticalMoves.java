@@ -26,14 +26,16 @@ final class CriticalMoves {
   /** {@code drainBytesPerSecond} is the recent rate of all {@code moves} together. */
   static List<DrainMove> selectMoves(
       Collection<DrainMove> moves, long queuedBytes, double drainBytesPerSecond) {
-    long remainingBytes = queuedBytes + moves.stream().mapToLong(DrainMove::getRemainingBytes).sum();
+    long remainingBytes =
+        queuedBytes + moves.stream().mapToLong(DrainMove::getRemainingBytes).sum();
     double drainSeconds = (double) remainingBytes / drainBytesPerSecond;
     return moves.stream()
         .filter(move -> DrainMove.isBulk(move.getCandidate()))
         .filter(move -> move.getRemainingBytes() / drainSeconds > MIN_REQUIRED_BYTES_PER_SECOND)
         .filter(
             move ->
-move.getBytesPerSecond() < RATE_MARGIN_FACTOR * move.getRemainingBytes() / drainSeconds)
+                move.getBytesPerSecond()
+                    < RATE_MARGIN_FACTOR * move.getRemainingBytes() / drainSeconds)
         .sorted(Comparator.comparingLong(DrainMove::getRemainingBytes).reversed())
         .limit(MAX_COUNT)
         .toList();

@@ -49,8 +49,13 @@ final class DrainDestinations {
   /** A report of free space lacks the moves that were committed during this many refreshes. */
   private static final int UNREPORTED_REFRESH_COUNT = 4;
 
-  /** The factor for the backlog of a destination on whose hosts a critical move runs. */
-  private static final double CRITICAL_FACTOR = 4;
+  /** The factor for the backlog of a critical move's destination. */
+  private static final double CRITICAL_FACTOR = 12;
+
+  /** Namespaces on one host share its processors, but each has its own limit for its clients. */
+  private static final double NEIGHBOR_CRITICAL_FACTOR = 3;
+
+  private static final int NEIGHBOR_BYTES_DIVISOR = 2;
 
   private static final class Load {
     long moveCount;
@@ -96,7 +101,7 @@ final class DrainDestinations {
     /** For each of its hosts, the other destinations that have a member there. */
     List<List<Destination>> neighborsByHost = List.of();
 
-    boolean isNearCriticalMove;
+    double criticalFactor = 1;
 
     long getRemainingBytes() {
       return own.remainingBytes + other.remainingBytes;
@@ -183,13 +188,16 @@ final class DrainDestinations {
   }
 
   void setCriticalDestinations(List<String> namespaces) {
-    destinations.values().forEach(destination -> destination.isNearCriticalMove = false);
+    destinations.values().forEach(destination -> destination.criticalFactor = 1);
     for (String namespace : namespaces) {
       Destination destination = getDestination(namespace);
-      destination.isNearCriticalMove = true;
+      destination.criticalFactor = CRITICAL_FACTOR;
       destination.neighborsByHost.stream()
           .flatMap(List::stream)
-          .forEach(neighbor -> neighbor.isNearCriticalMove = true);
+          .forEach(
+              neighbor ->
+                  neighbor.criticalFactor =
+                      Math.max(neighbor.criticalFactor, NEIGHBOR_CRITICAL_FACTOR));
     }
   }
 
@@ -306,16 +314,13 @@ final class DrainDestinations {
         DrainQueue.isSmall(sizeBytes)
             ? destination.own.moveCount + destination.other.moveCount + 1
             : destination.getRemainingBytes()
-                + computeNeighborBytes(destination)
+                + computeNeighborBytes(destination) / NEIGHBOR_BYTES_DIVISOR
                 + (long) destination.catchUpBytes
                 + sizeBytes;
     double requestLoad =
         destination.requestsPerSecond
             / (BASE_REQUESTS_PER_SECOND + totalRequestsPerSecond / permittedCount);
-    return backlog
-        * computeSlowness(destination)
-        * (1 + requestLoad)
-        * (destination.isNearCriticalMove ? CRITICAL_FACTOR : 1);
+    return backlog * computeSlowness(destination) * (1 + requestLoad) * destination.criticalFactor;
   }
 
   /** Returns the bytes that other namespaces have yet to receive on its busiest host. */

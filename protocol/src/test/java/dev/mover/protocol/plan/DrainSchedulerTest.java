@@ -397,7 +397,8 @@ final class DrainSchedulerTest {
     setCandidates(10 * MIB);
     assertThat(beginMoves(namespaces)).extracting(BeginMove::getDestination).containsOnly("ns-4");
 
-    transferForSeconds(List.of(largest), /* totalBytesPerSecond= */ 50 * MIB, /* startSeconds= */ 0);
+    transferForSeconds(
+        List.of(largest), /* totalBytesPerSecond= */ 50 * MIB, /* startSeconds= */ 0);
     assertThat(scheduler.selectCriticalResources()).hasSize(1);
     setCandidates(1);
     assertThat(beginMoves(namespaces)).extracting(BeginMove::getDestination).containsOnly("ns-4");

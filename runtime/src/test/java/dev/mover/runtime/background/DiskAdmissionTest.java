@@ -3,7 +3,6 @@ package dev.mover.runtime.background;
 import static dev.mover.runtime.background.SimulatedResource.STEP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import dev.mover.runtime.background.SimulatedResource.Model;
 import dev.mover.runtime.background.SimulatedResource.Result;
 import java.util.ArrayDeque;
@@ -15,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes with unlimited background work share a simulated device with its clients. */
 class DiskAdmissionTest {

@@ -92,6 +92,8 @@ measure_workspace() {
   run_fio write_512_depth_16 "$operations" rw=randwrite bs=512 norandommap iodepth=16 "${timed[@]}"
   run_fio write_flush_16k "$operations" rw=write bs=16k fsync=1 "${timed[@]}"
   run_fio read_128k_mib_s '.read.bw / 1024' rw=read bs=128k iodepth=2 "${timed[@]}"
+  # Without write-back, and with compiled code, this is the commit path alone.
+  run_fio write_4k_hot_depth_32 "$operations" rw=randwrite bs=4k size=8m iodepth=32 "${timed[@]}"
   uri="$(create_export "$server" files 4G)"
   time_command files_in_ms qemu-img convert -n -f qcow2 -O raw "$directory/files.qcow2" "$uri"
   time_command files_out_ms qemu-img convert -f raw -O raw "$uri" "$directory/files.raw"

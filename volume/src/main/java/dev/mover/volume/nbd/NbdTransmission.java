@@ -249,9 +249,7 @@ final class NbdTransmission {
 
   private CompletableFuture<NbdReply> startQuery(NbdRequest request, HoldClock.Hold hold) {
     CompletableFuture<NbdReply> result = new CompletableFuture<>();
-    Thread.ofVirtual()
-        .name("nbd-query")
-        .start(
+    CallThreads.startCall("nbd-query",
             () -> {
               try {
                 NbdReply reply = runQuery(request, hold.computeDeadline());

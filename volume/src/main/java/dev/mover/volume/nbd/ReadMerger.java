@@ -59,7 +59,7 @@ final class ReadMerger {
   private synchronized void startSender() {
     if (senderCount < MAX_BATCHES_IN_FLIGHT && !queue.isEmpty()) {
       senderCount++;
-      Thread.ofVirtual().name("nbd-read").start(this::sendNextBatch);
+      CallThreads.startCall("nbd-read", this::sendNextBatch);
     }
   }
 
@@ -69,9 +69,7 @@ final class ReadMerger {
   }
 
   private void startAlone(QueuedRead queued, Deadline deadline) {
-    Thread.ofVirtual()
-        .name("nbd-read")
-        .start(
+    CallThreads.startCall("nbd-read",
             () -> {
               try {
                 fetchResults(Lists.newArrayList(queued), deadline).run();

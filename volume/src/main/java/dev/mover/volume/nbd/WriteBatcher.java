@@ -131,7 +131,7 @@ final class WriteBatcher {
   private void startSender() {
     if (senderCount < getSenderLimit()) {
       senderCount++;
-      Thread.ofVirtual().name("nbd-batch").start(this::sendNextBatch);
+      CallThreads.startCall("nbd-batch", this::sendNextBatch);
     }
   }
 

@@ -249,16 +249,17 @@ final class NbdTransmission {
 
   private CompletableFuture<NbdReply> startQuery(NbdRequest request, HoldClock.Hold hold) {
     CompletableFuture<NbdReply> result = new CompletableFuture<>();
-    CallThreads.startCall("nbd-query",
-            () -> {
-              try {
-                NbdReply reply = runQuery(request, hold.computeDeadline());
-                hold.recordProgress();
-                result.complete(reply);
-              } catch (IOException | RuntimeException e) {
-                result.completeExceptionally(e);
-              }
-            });
+    CallThreads.startCall(
+        "nbd-query",
+        () -> {
+          try {
+            NbdReply reply = runQuery(request, hold.computeDeadline());
+            hold.recordProgress();
+            result.complete(reply);
+          } catch (IOException | RuntimeException e) {
+            result.completeExceptionally(e);
+          }
+        });
     return result;
   }
 

@@ -69,14 +69,15 @@ final class ReadMerger {
   }
 
   private void startAlone(QueuedRead queued, Deadline deadline) {
-    CallThreads.startCall("nbd-read",
-            () -> {
-              try {
-                fetchResults(Lists.newArrayList(queued), deadline).run();
-              } catch (IOException | RuntimeException e) {
-                queued.result.completeExceptionally(e);
-              }
-            });
+    CallThreads.startCall(
+        "nbd-read",
+        () -> {
+          try {
+            fetchResults(Lists.newArrayList(queued), deadline).run();
+          } catch (IOException | RuntimeException e) {
+            queued.result.completeExceptionally(e);
+          }
+        });
   }
 
   private void sendNextBatch() {

@@ -7,6 +7,7 @@ import dev.mover.faults.injection.NodeFailpoints.Action;
 import dev.mover.faults.recovery.TestResource.Kind;
 import dev.mover.runtime.config.Settings;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.MethodOrderer;
@@ -120,6 +121,28 @@ final class ForcedRecoveryTest extends RecoveryTestBase {
     if (isAcknowledged) {
       throw new DivergentWriteException();
     }
+  }
+
+  @Test
+  @Order(5)
+  void sourceFindsTheTombstoneOfItsSuccessorWithoutTheDirectory() throws IOException {
+    String rolledBackId = saveMemberDisk();
+    TestResource other = createResource(Kind.REPOSITORY, source, 4096);
+    TestResource moved = createResource(Kind.REPOSITORY, source, 4096);
+    Path oldReplica = locateReplica(moved, source.awaitLeader());
+    String laggingId = isolateFollower(rolledBackId);
+    awaitMove(startMove(moved, destination), "SWITCHED");
+    gateway.postJson("/repositories/delete", Map.of("name", moved.getName()));
+    gateway.postJson("/repositories/purge", Map.of("name", moved.getName()));
+    rollBackSource(rolledBackId, laggingId);
+    getDirectory().forEachMember(cluster::killNode);
+
+    forceRecovery(rolledBackId);
+
+    other.completeWrite();
+    assertThat(readLog(source.awaitLeader()))
+        .contains(oldReplica.getFileName() + " serves no client until the directory answers");
+    getDirectory().startMembers();
   }
 
   private TestGroup getDirectory() {

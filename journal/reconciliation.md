@@ -65,7 +65,7 @@ The aim was less code than 0.3.0 had, and it is missed. The first count, 2,845 l
 | The directory | `ReconciliationPlanner`, `DirectoryReconciler`, `RebuildTransitions`, `RelistTransitions`, `CopyScanner`, `BackupSurvey`; formerly `RebuildPlanner`, `DirectoryRebuild` | 1,238 | 1,552 | 1,577 |
 | `declare-lost` | `LostResourceSettler`, `LossDeclaration`, `LossView`, `GatewayFence`, `RemovalTransitions`, `RecoveryRules` | 1,096 | 1,099 | 1,099 |
 
-New features then brought these classes to 3,319 lines. Removing the duplicates that a second reading found left 3,139, so **the aim is still missed by 209 lines.** The estimate before that work was 350 lines saved.
+New features then brought these classes to 3,319 lines. Removing the duplicates that a second reading found left 3,157 (with the fixes below), so **the aim is still missed by 227 lines.** The estimate before that work was 350 lines saved.
 
 | Removed | Replaced by |
 |---|---|

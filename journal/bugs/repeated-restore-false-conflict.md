@@ -20,4 +20,4 @@ and a repeated restore kept the older value of a lost tag with exit status 0. Th
 
 **Cost.** Two requests for each such ref.
 
-Fixed by [the reflog](../reflog.md#the-importer): an exported value that it has after the baseline's was replaced, not lost. It has no values of HEAD, which still needs the copy's history.
+Fixed by [the reflog](../reflog.md#the-importer): an exported value that it has after the baseline's was replaced, not lost. It has no values of HEAD, which [still needs](repeated-restore-false-head-conflict.md) the copy's history.

@@ -21,6 +21,6 @@ Waiting with the whole group was rejected: it adds a heartbeat to every recovery
 
 Once the simulator no longer excluded these cases, seed 350 showed another: ending a listed move released the hold of a copy whose purge the directory had recorded. One function now decides every release.
 
-**What remains.** A process of 0.3.0 sends no number, and is not checked. A namespace that serves without the directory holds no closed copy until that answers; a delayed report that arrives first unlists the copy, which is then held and kept.
+**What remains.** A process of 0.3.0 sends no number, and is not checked. See also [delayed-purge-report-unlists-copy](delayed-purge-report-unlists-copy.md).
 
 **Tests.** Five cases of `NamespaceReconcilerTest`, `LostCreateTest`, and the simulator.

@@ -1,5 +1,7 @@
 package dev.mover.git;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -79,6 +81,20 @@ class PackValidationTest extends RepositoryFixture {
     new Random(1).nextBytes(content);
     push.addEntry(OBJ_BLOB, 1L << 40, null, content);
     assertRefused("object size in bytes");
+  }
+
+  /** The checksum of the larger pack is computed while it is indexed. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 17 << 20})
+  void refusesWrongChecksum(int blobBytes) throws IOException {
+    byte[] content = new byte[blobBytes];
+    new Random(1).nextBytes(content);
+    byte[] request = push.createRef("refs/blob", push.addObject(OBJ_BLOB, content)).build();
+    request[request.length - 1] ^= 1;
+
+    assertThatThrownBy(() -> repository.commitPush(request))
+        .isInstanceOf(InvalidRequestException.class)
+        .hasMessageContaining("checksum does not match");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.mover.git.pack.receive;
 
+import dev.mover.runtime.file.DurableFiles;
+import dev.mover.runtime.concurrent.ParallelTasks;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import com.google.protobuf.UnsafeByteOperations;
@@ -42,6 +44,15 @@ public final class PackReceiver implements TemporaryStorage, Closeable {
   private static final ObjectId EMPTY_TREE_ID =
       ObjectId.fromString("4b825dc642cb6eb9a060e54bf8d69288fbee4904");
 
+  private static final long MIN_PARALLEL_BYTES = 16 << 20;
+  private static final String CHECKSUM_PROBLEM =
+      "malformed pack: truncated, or its checksum does not match";
+
+  /** Reads or writes a whole pack. */
+  private interface Pass {
+    void runPass() throws IOException;
+  }
+
   private final ObjectReader repository;
   private final TemporaryStorage temporaryStorage;
   private final List<Path> temporaryFiles = new ArrayList<>();
@@ -73,6 +84,7 @@ public final class PackReceiver implements TemporaryStorage, Closeable {
       spool.appendStream(input);
       byte[] checksum = removeTrailer(spool);
       if (objectCount == 0 && spool.getSizeBytes() == header.length) {
+        verifyChecksum(spool.getContent(), checksum);
         return acceptNoObjects(callerBytes);
       }
       return completePack(spool, objectCount, checksum, rules, callerBytes);
@@ -127,13 +139,30 @@ public final class PackReceiver implements TemporaryStorage, Closeable {
   }
 
   private static byte[] removeTrailer(PackSpool spool) throws IOException {
-    if (spool.getSizeBytes() >= PackData.HEADER_BYTES + PackData.TRAILER_BYTES) {
-      byte[] trailer = spool.removeSuffix(PackData.TRAILER_BYTES);
-      if (Arrays.equals(trailer, computeChecksum(spool.getContent()))) {
-        return trailer;
-      }
+    if (spool.getSizeBytes() < PackData.HEADER_BYTES + PackData.TRAILER_BYTES) {
+      throw new InvalidRequestException(CHECKSUM_PROBLEM);
     }
-    throw new InvalidRequestException("malformed pack: truncated, or its checksum does not match");
+    return spool.removeSuffix(PackData.TRAILER_BYTES);
+  }
+
+  private static void verifyChecksum(ByteSource data, byte[] expected) throws IOException {
+    if (!Arrays.equals(expected, computeChecksum(data))) {
+      throw new InvalidRequestException(CHECKSUM_PROBLEM);
+    }
+  }
+
+  /** Runs {@code indexing} on this thread. The other passes over a large pack overlap with it. */
+  private static void verifyAndIndex(ByteSource data, byte[] checksum, Pass indexing)
+      throws IOException {
+    Path file = data.getPath();
+    if (file == null || data.getSizeBytes() < MIN_PARALLEL_BYTES) {
+      verifyChecksum(data, checksum);
+      indexing.runPass();
+      return;
+    }
+    List<Pass> passes =
+        List.of(indexing, () -> verifyChecksum(data, checksum), () -> DurableFiles.syncFile(file));
+    ParallelTasks.runAll(passes, passes.size(), Pass::runPass);
   }
 
   /** Indexes the pack, and makes it self-contained and free of large deltas. */
@@ -149,9 +178,13 @@ public final class PackReceiver implements TemporaryStorage, Closeable {
             ValidationQueue.PROCESS.acquirePermit(
                 data.getSizeBytes(), repository.getProgressListener());
         LargeDeltaExpander expander = new LargeDeltaExpander(data, repository, this)) {
-      objects =
-          repository.runRestartable(
-              () -> indexObjects(data, objectCount, expander, rules, callerBytes));
+      verifyAndIndex(
+          data,
+          receivedChecksum,
+          () ->
+              objects =
+                  repository.runRestartable(
+                      () -> indexObjects(data, objectCount, expander, rules, callerBytes)));
       PackSpool spool =
           expander.hasLargeDeltas() ? expander.finishOutput(objects.getPackedObjects()) : received;
       List<ReceivedObjects.Entry> bases = objects.getMissingBases();

@@ -48,7 +48,7 @@ No message ends an announcement. A prune that finds one from the last 30 s liste
 Then it keeps the reflog from that push's start on, and says so. Waiting without a limit would let one stalled client block an erasure.
 
 Over SSH a push is a session. Over HTTP it lasts from the advertisement until the connection closes or carries another request. A proxy's connection outlives the client, so its advertisements do not count.
-A leader learns of a push up to 750 ms after its start, and up to 500 ms after a move or an election. A prune that begins in that time does not see it.
+A leader learns of a push up to 750 ms after its start, and up to 500 ms after a move or an election. A prune that begins in that time [does not see it](bugs/prune-misses-unannounced-push.md).
 
 ## Checks
 

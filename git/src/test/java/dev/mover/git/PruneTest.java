@@ -1,5 +1,7 @@
 package dev.mover.git;
 
+import com.google.protobuf.ByteString;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -183,6 +185,19 @@ final class PruneTest extends RepositoryFixture {
     assertThatThrownBy(() -> repository.preparePush(request))
         .hasMessageContaining("missing necessary objects");
     repository.verifyFiles();
+  }
+
+  @Test
+  @ExpectedToFail(value = "prune-misses-unannounced-push", withExceptions = AssertionError.class)
+  void pruneKeepsWhatAnAnnouncementAfterItsStartAsksFor() throws IOException {
+    pushChange();
+    ObjectId garbage = pushAndDeleteCommit("garbage");
+    ByteString announcement = GitRequests.encodePushAnnouncement(Duration.ofMinutes(1));
+    repository.replicationListener = () -> repository.readResponse(announcement::writeTo);
+
+    repository.finishRepack(repository.preparePrune(Duration.ZERO));
+
+    assertThat(repository.listStoredIds()).contains(garbage.name());
   }
 
   @Test

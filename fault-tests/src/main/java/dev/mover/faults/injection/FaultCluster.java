@@ -139,8 +139,10 @@ public final class FaultCluster implements Closeable {
   /**
    * Replaces a member with a new node, and deletes its data. A running node connects to the new one
    * without a proxy until its next start.
+   *
+   * @return the id of the new node
    */
-  public void replaceNode(String nodeId) throws IOException {
+  public String replaceNode(String nodeId) throws IOException {
     LocalNode oldNode = cluster.getNode(nodeId);
     NodeConfig newNode = cluster.createReplacement(nodeId).getConfig();
     network.connectNodes(cluster.getNodes());
@@ -166,6 +168,7 @@ public final class FaultCluster implements Closeable {
     cluster.removeNodes(List.of(oldNode));
     replacedNodes.add(oldNode);
     new NodeDisk(oldNode.getConfig().dataDirectory()).wipeData();
+    return newNode.id();
   }
 
   public List<LocalNode> getReplacedNodes() {

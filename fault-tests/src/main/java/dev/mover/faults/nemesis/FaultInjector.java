@@ -140,7 +140,8 @@ final class FaultInjector {
       case CORRUPT_REPLICA -> {
         return corruptor.corruptReplica(group.name(), nodeId, random);
       }
-      case REPLACE_NODE -> cluster.replaceNode(nodeId);
+      // The new node starts with an empty disk, like a wiped one.
+      case REPLACE_NODE -> corruptor.corruptedReplicas().addWipedNode(cluster.replaceNode(nodeId));
       case REBUILD_DIRECTORY -> rebuildDirectory();
       case KILL, KILL_GROUP -> {
         ParallelTasks.runAll(nodeIds, nodeIds.size(), cluster::killNode);

@@ -84,6 +84,11 @@ Both use the key exchange `curve25519-sha256`. The history has 23,867 objects in
 Small commands are 1.6 to 1.8 times as fast as the peer's. The large push is 1.3 times slower, as it is over HTTP, so the transport is not the cause.
 SSH adds 60 to 70 ms to a small command. That was not profiled; a delayed acknowledgment during the handshake (40 ms) is the first suspect.
 
+The large push is a sequence of stages. In ms, measured in one push on a loaded host: the upload to the gateway 1,083 (`git pack-objects` alone takes 636), the transfer to the leader 271, its checksum 170,
+indexing 484, the sync 120, the read-back 186, replication and commit 551. The checksum and the sync now overlap with the indexing. On an idle host, three alternating runs of three pushes had means of
+5.35, 3.15 and 3.52 s before, and 3.08, 3.03 and 2.98 s after; the first run was disturbed, and OpenSSH was not timed again.
+Replicating during the read-back would precede the check of the followers' space. What remains needs a write that starts before its spool is complete.
+
 The first run was unfair to the peer: it stored the 16 MiB blobs loose, and searched for deltas among them in each clone (187 s on a loaded host). It now keeps the pack.
 
 A client takes its own first choice among the offered algorithms. ChaCha20-Poly1305, which the library computes in plain Java, and `sntrup761x25519` are left out as presumably slow;

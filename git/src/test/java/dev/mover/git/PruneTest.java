@@ -1,13 +1,12 @@
 package dev.mover.git;
 
-import com.google.protobuf.ByteString;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import dev.mover.git.proto.MetadataQuery;
 import dev.mover.git.proto.MetadataResponse;
 import dev.mover.git.proto.PolicyUpdate;
@@ -48,6 +47,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class PruneTest extends RepositoryFixture {
   private static final String TOPIC = "refs/heads/topic";

@@ -1,7 +1,5 @@
 package dev.mover.git.pack.receive;
 
-import dev.mover.runtime.file.DurableFiles;
-import dev.mover.runtime.concurrent.ParallelTasks;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import com.google.protobuf.UnsafeByteOperations;
@@ -14,6 +12,8 @@ import dev.mover.git.pack.io.ByteSource;
 import dev.mover.git.pack.object.GitObject;
 import dev.mover.git.pack.object.TreeDifference;
 import dev.mover.git.pack.write.PackEncoder;
+import dev.mover.runtime.concurrent.ParallelTasks;
+import dev.mover.runtime.file.DurableFiles;
 import dev.mover.storage.spi.CorruptCopyException;
 import dev.mover.storage.spi.InvalidRequestException;
 import dev.mover.storage.spi.TemporaryStorage;

@@ -356,6 +356,7 @@ public final class DrainScheduler {
     if (move != null && !relocations.isRelocated(move)) {
       long sizeBytes = move.getCandidate().sizeBytes();
       Duration othersWork = RUN_MEMBER_DURATION.multipliedBy(move.getRunLength() - 1);
+      window.setHasBulkMoves(bulkMoveCount > 0);
       window.recordMove(sizeBytes, duration.minus(othersWork), countWindowedMoves());
       destinations.recordDuration(move.getDestination(), sizeBytes, duration);
     }

@@ -42,6 +42,9 @@ final class DrainWindow {
    */
   private static final Duration BASE_DURATION_PER_DESTINATION = Duration.ofMillis(10);
 
+  /** Beside bulk moves, a run of any length waits for their data in each destination's syncs. */
+  private static final Duration MIN_BASE_DURATION_BESIDE_BULK = Duration.ofMillis(600);
+
   /** A smaller reduction changes the durations less than their noise does. */
   private static final double MAX_TESTED_FRACTION = 0.7;
 
@@ -55,6 +58,7 @@ final class DrainWindow {
   private long baseNanos = Long.MAX_VALUE;
   private long minBaseNanos = MIN_BASE_DURATION.toNanos();
   private @Nullable Round firstSlowRound;
+  private boolean hasBulkMoves;
   private int previousSize;
   private int roundMoveCount;
   private int maxConcurrentCount;
@@ -85,6 +89,10 @@ final class DrainWindow {
         Math.max(
             MIN_BASE_DURATION.toNanos(),
             destinationCount * BASE_DURATION_PER_DESTINATION.toNanos());
+  }
+
+  void setHasBulkMoves(boolean hasBulkMoves) {
+    this.hasBulkMoves = hasBulkMoves;
   }
 
   /**
@@ -121,7 +129,8 @@ final class DrainWindow {
         maxConcurrentCount <= MIN_SIZE
             ? round.medianNanos()
             : Math.min(baseNanos, round.medianNanos());
-    double targetNanos = TARGET_FACTOR * (double) Math.max(baseNanos, minBaseNanos);
+    long bulkBaseNanos = hasBulkMoves ? MIN_BASE_DURATION_BESIDE_BULK.toNanos() : 0;
+    double targetNanos = TARGET_FACTOR * (double) Math.max(baseNanos, Math.max(minBaseNanos, bulkBaseNanos));
     double factor =
         Math.clamp(targetNanos / (double) round.medianNanos(), 1 / MAX_FACTOR, MAX_FACTOR);
     int precedingSize = previousSize;

@@ -297,6 +297,27 @@ final class DrainSchedulerTest {
   }
 
   @Test
+  void windowGrowsAlthoughBulkMovesLengthenEveryRun() {
+    setConcurrency(2_048);
+    setCandidates(LongStream.concat(LongStream.of(GIB), LongStream.range(1, 30_000)).toArray());
+    NamespaceStatus[] namespaces = createDestinations(12);
+
+    int moveCount = 0;
+    for (int round = 0; round < 10; round++) {
+      moveCount = 0;
+      for (List<DirectoryCommand> run : planRuns(namespaces)) {
+        if (DrainScheduler.isBatch(run)) {
+          Duration duration = Duration.ofMillis((round == 0 ? 200 : 420) + 10L * run.size());
+          run.forEach(command -> finishMove(command.getBeginMove(), duration));
+          moveCount += run.size();
+        }
+      }
+    }
+
+    assertThat(moveCount).isEqualTo(2_047);
+  }
+
+  @Test
   void windowGrowsAlthoughLongerRunsTakeLonger() {
     setConcurrency(2_048);
     setCandidates(LongStream.range(1, 30_000).toArray());

@@ -24,6 +24,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Reclaim as a stream, adaptive windows, and busy resources first](drain-coordination.md)
 - [Small moves in lockstep](move-batches.md)
 - [What held the small moves of a full-size drain](small-move-rate.md)
+- [The slow start of a drain, and the cost of a tiny copy](small-move-start.md)
 - [What limits a drain of small repositories](drain-speed.md)
 - [Batching a drain, and sharing the disk with clients](drain-batching.md)
 - [A drain's concurrency follows the duration of its moves](drain-window.md)

@@ -20,6 +20,7 @@ Neither the listing nor the sizes: the first move began after 0.6 s, and the que
 | The clients' limit charged a tiny snapshot, check or unlink like 512 KiB of pieces | By `perf`, a snapshot cost a follower 0.6 ms and a check 0.75 ms, but 512 KiB of pieces 2.2–3.6 ms with the tunnel. Snapshots took about three quarters of the limit (calculated) | They are charged 128 KiB. A restore, with its syncs, stays at 512 KiB |
 | Moves of 448 KiB to 1 MiB went before all runs, and set the window's median | They need pieces, which wait up to a second longer than small work in that limit. The median was 0.4–1.9 s against a target of 0.9 | They get a quarter of the window, and their durations count only in a round without a run |
 | Up to 128 moves of 1–16 MiB outlasted a reduction of the window | By reading, and the slow run's 184 moves of which few ended. A round needed as many ends as moves ran | They take at most half of the window from the runs |
+| Bulk moves lengthened every run, which the window took for its own queue | A later run with 12 destinations (`6ea5263a`, with only the first row and the next): runs took 0.27–0.44 s at any length, against a target of 0.3. The window stayed at 60–115 until the bulk moves ended, after 18 of 28 s | Beside a bulk move the target is at least 0.9 s, as with 59 destinations |
 | The first moves are slow for each destination separately | 59 destinations shared 3 moves | One move for every four destinations, at most 24. That saves 1.7 s of doublings (calculated) |
 | A slow follower held batches | In the slow run 3,989 moves took over 8 s. They were 11% of the moves and 66% of the window's time. One follower lost 52% of its processor time; that it was their sender is inferred | A follower begins no read after 0.5 s, and the other continues the batch |
 | A sweep looked up 16 pages of 2,000 records at once | With 2.1 million records, the busiest directory host used 2.35 of 4 cores during the moves and had a waiting thread 49% of the time. The other two used 0.6 and 1.1 | One page at a time while 16 moves are open |
@@ -58,5 +59,5 @@ The directory's apply thread spends 250 µs on a move's four commands, of which 
 | One rename for a batch of checked copies | Saves one of three renames, 2% of the CPU time, for a new state after a crash |
 | `O_NOATIME` | Access times take 1.2% of a source's samples and 2.6% of a destination's. It needs a second way to open every file, and the file's owner |
 | Compare directories' change times instead of listing them again | About 2% (estimated), for a weaker guard |
-| Fewer files | [Each has a reason](small-move-rate.md#design), and existing data would not gain |
+| Fewer files | [Each has a reason](move-batches.md#design), and existing data would not gain |
 

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -122,6 +123,24 @@ final class ReplicaUnlinkTest extends RecoveryTestBase {
     assertThat(gateway.postJson("/sweeps", Map.of()).get("unexplained").toString())
         .contains(saved.toString());
     DurableFiles.deleteRecursively(saved);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Kind.class)
+  void replicaThatALinkHasReplacedIsKeptUntilResolved(Kind kind, @TempDir Path otherDirectory)
+      throws IOException {
+    TestResource resource = createResource(kind, source, MEBIBYTE);
+    Path replica = locateReplica(resource, source.awaitFollower());
+    String movePath = moveResource(resource);
+    Path target = Files.move(replica, otherDirectory.resolve("replica"));
+    Files.createSymbolicLink(replica, target);
+
+    sweepOldCopy(movePath, "DIVERGED");
+    assertThat(discardOldCopy(movePath)).isEqualTo(200);
+
+    assertMoveState(movePath, "COMPLETED");
+    assertThat(replica).doesNotExist();
+    assertThat(target).isNotEmptyDirectory();
   }
 
   @Test

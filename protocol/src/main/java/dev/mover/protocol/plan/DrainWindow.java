@@ -130,7 +130,8 @@ final class DrainWindow {
             ? round.medianNanos()
             : Math.min(baseNanos, round.medianNanos());
     long bulkBaseNanos = hasBulkMoves ? MIN_BASE_DURATION_BESIDE_BULK.toNanos() : 0;
-    double targetNanos = TARGET_FACTOR * (double) Math.max(baseNanos, Math.max(minBaseNanos, bulkBaseNanos));
+    double targetNanos =
+        TARGET_FACTOR * (double) Math.max(baseNanos, Math.max(minBaseNanos, bulkBaseNanos));
     double factor =
         Math.clamp(targetNanos / (double) round.medianNanos(), 1 / MAX_FACTOR, MAX_FACTOR);
     int precedingSize = previousSize;

@@ -16,6 +16,7 @@ public record FileTree(Path directory, List<Entry> entries) {
   private static final int TYPE_MASK = 0xf000;
   private static final int DIRECTORY_TYPE = 0x4000;
   private static final int REGULAR_FILE_TYPE = 0x8000;
+  private static final int SYMBOLIC_LINK_TYPE = 0xa000;
 
   /** The result of {@code lstat} for {@code path}, which is relative to the traversed directory. */
   public record Entry(
@@ -31,6 +32,11 @@ public record FileTree(Path directory, List<Entry> entries) {
 
     public boolean isRegularFile() {
       return (mode & TYPE_MASK) == REGULAR_FILE_TYPE;
+    }
+
+    /** Returns whether this is a symbolic link at the traversed directory's own path. */
+    public boolean isRootLink() {
+      return (mode & TYPE_MASK) == SYMBOLIC_LINK_TYPE && path.toString().isEmpty();
     }
   }
 

@@ -245,6 +245,10 @@ public final class InspectionService {
   private static void checkOldCopy(
       Replica replica, InspectRequest.Depth depth, ReplicaScan scan, ReplicaReport.Builder report)
       throws IOException {
+    if (scan.tree().stream()
+        .anyMatch(tree -> tree.entries().stream().anyMatch(FileTree.Entry::isRootLink))) {
+      throw new CorruptCopyException("another program has replaced its directory with a link");
+    }
     FileStamp stamp = replica.getVolumeStamp().beginCheck();
     try (ReplicaHandle handle = replica.acquireHandle()) {
       CopyStore store = handle.getStore();

@@ -94,7 +94,10 @@ public record FileStamp(HashCode hash, boolean isSettled, boolean coversContent)
     Hasher hasher = Hashing.sha256().newHasher();
     for (FileTree.Entry entry : tree.entries()) {
       hasher.putString(entry.path() + "\0", UTF_8).putBoolean(entry.isDirectory());
-      if (!entry.isDirectory()) {
+      if (entry.isRootLink()) {
+        // Each rename of the replica sets this link's change time.
+        hasher.putString(Files.readSymbolicLink(tree.directory()).toString(), UTF_8);
+      } else if (!entry.isDirectory()) {
         hasher
             .putLong(entry.inode())
             .putLong(entry.sizeBytes())

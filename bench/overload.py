@@ -24,7 +24,8 @@ from failover import Cluster, create_pack, run_command
 
 PROCESS_COUNT = 8
 REPOSITORIES_PER_PROCESS = 250
-BRANCH_COUNT = 16
+# Limits the outstanding pushes to 10,000, as in the load generator. A further arrival counts as failed.
+BRANCH_COUNT = 5
 CLOSED_LOOP_CLIENTS_PER_PROCESS = 24
 DEADLINE_SECONDS = 2
 NORMAL_FACTOR, NORMAL_SECONDS = 0.6, 10
@@ -122,7 +123,7 @@ class Generator:
                     max_lag_seconds = max(max_lag_seconds, time.monotonic() - start)
                     tasks.create_task(self.measure_push(start))
         if max_lag_seconds > 1:
-            print(f"a generator was {max_lag_seconds:.1f} s late", flush=True)
+            print(f"a generator was {max_lag_seconds:.1f} s late\n", end="", flush=True)
         pipe.send(self.samples)
 
 

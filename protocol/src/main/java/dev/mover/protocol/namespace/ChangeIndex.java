@@ -72,15 +72,14 @@ public final class ChangeIndex {
     }
   }
 
-  /** Adds the current indexes to {@code copies}, which may have been captured earlier. */
+  /** Returns a view of {@code copies}, which may have been captured earlier, with the current indexes. */
   public List<CopyCheckpoint> addIndexes(List<CopyCheckpoint> copies) {
-    return copies.stream()
-        .map(
-            copy -> {
-              Entry entry = entries.get(copy.getRecord().getId());
-              return entry == null ? copy : copy.toBuilder().setChangeIndex(entry.index()).build();
-            })
-        .toList();
+    return new MappedList<>(
+        copies,
+        copy -> {
+          Entry entry = entries.get(copy.getRecord().getId());
+          return entry == null ? copy : copy.toBuilder().setChangeIndex(entry.index()).build();
+        });
   }
 
   /** Returns one page. It is ordered by id, because members may disagree on the indexes. */

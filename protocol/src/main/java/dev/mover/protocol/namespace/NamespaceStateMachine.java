@@ -187,11 +187,12 @@ public final class NamespaceStateMachine {
   }
 
   public List<CopyCheckpoint> createCheckpoint() {
-    return captureCheckpoint().get();
+    return List.copyOf(captureCheckpoint().get());
   }
 
   /**
-   * Captures the state without copying the receipts. The supplier may run during later calls to
+   * Captures the state without copying the receipts. The supplier's list builds each element when it is read, so that no
+   * collection pause has to copy them all. That may be during later calls to
    * {@link #apply}: it omits later receipts, and records any eviction since the capture.
    */
   public Supplier<List<CopyCheckpoint>> captureCheckpoint() {
@@ -211,7 +212,7 @@ public final class NamespaceStateMachine {
             return copy.build();
           });
     }
-    return () -> copies.stream().map(Supplier::get).toList();
+    return () -> new MappedList<>(copies, Supplier::get);
   }
 
   private void putRecord(CopyRecord record) {

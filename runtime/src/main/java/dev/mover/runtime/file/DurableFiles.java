@@ -1,5 +1,7 @@
 package dev.mover.runtime.file;
 
+import java.nio.channels.Channels;
+import java.io.OutputStream;
 import com.google.common.collect.Lists;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.concurrent.ParallelTasks;
@@ -130,13 +132,21 @@ public final class DurableFiles {
    * content, and possibly a sibling whose name ends in {@code .tmp}.
    */
   public static void replace(Path file, byte[] content) throws IOException {
+    replace(file, output -> output.write(content));
+  }
+
+  /** Writes a file's content to an unbuffered stream. */
+  @FunctionalInterface
+  public interface ContentWriter {
+    void writeTo(OutputStream output) throws IOException;
+  }
+
+  /** Like {@link #replace(Path, byte[])}, for content that need not fit in memory. */
+  public static void replace(Path file, ContentWriter content) throws IOException {
     Path temporaryFile = Files.createTempFile(getParent(file), "." + file.getFileName(), ".tmp");
     try {
       try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
-        ByteBuffer buffer = ByteBuffer.wrap(content);
-        while (buffer.hasRemaining()) {
-          channel.write(buffer);
-        }
+        content.writeTo(Channels.newOutputStream(channel));
         syncFile(channel, temporaryFile);
       }
       rename(temporaryFile, file);

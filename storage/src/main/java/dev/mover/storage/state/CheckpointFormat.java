@@ -73,7 +73,7 @@ final class CheckpointFormat {
   static void write(CheckpointHeader header, CopyProducer copies, OutputStream destination)
       throws IOException {
     CheckedOutputStream output =
-        new CheckedOutputStream(new BufferedOutputStream(destination), new CRC32C());
+        new CheckedOutputStream(new BufferedOutputStream(destination, 64 << 10), new CRC32C());
     header.writeDelimitedTo(output);
     copies.produceCopies(copy -> copy.writeDelimitedTo(output));
     new DataOutputStream(output).writeInt((int) output.getChecksum().getValue());

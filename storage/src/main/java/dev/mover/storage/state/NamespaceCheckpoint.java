@@ -6,7 +6,7 @@ import dev.mover.protocol.DirectoryBackup;
 import dev.mover.protocol.EntryTerm;
 import dev.mover.protocol.SealCheck;
 import dev.mover.storage.peer.CheckpointHeader;
-import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
 import java.io.IOException;
 import java.util.List;
 
@@ -28,9 +28,8 @@ record NamespaceCheckpoint(
         header.getSealCheck());
   }
 
-  /** Returns the stored form, which needs the first {@code tombstoneBytes} of the tombstones. */
-  byte[] toBytes(long tombstoneBytes) throws IOException {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+  /** Writes the stored form, which needs the first {@code tombstoneBytes} of the tombstones. */
+  void writeTo(OutputStream output, long tombstoneBytes) throws IOException {
     CheckpointFormat.write(
         CheckpointHeader.newBuilder()
             .setFormatVersion(CheckpointFormat.LOCAL_VERSION)
@@ -47,7 +46,6 @@ record NamespaceCheckpoint(
             consumer.acceptCopy(copy);
           }
         },
-        bytes);
-    return bytes.toByteArray();
+        output);
   }
 }

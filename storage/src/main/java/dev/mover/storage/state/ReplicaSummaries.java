@@ -1,5 +1,6 @@
 package dev.mover.storage.state;
 
+import com.google.common.collect.Lists;
 import dev.mover.protocol.CopyCheckpoint;
 import dev.mover.protocol.Digest;
 import dev.mover.storage.replica.Replica;
@@ -15,15 +16,15 @@ import java.util.List;
 final class ReplicaSummaries {
   private ReplicaSummaries() {}
 
+  /** Returns a view, which reads each summary when its element is read. */
   static List<CopyCheckpoint> addSummaries(List<CopyCheckpoint> copies, ReplicaSet replicas) {
-    return copies.stream()
-        .map(
-            copy ->
-                replicas
-                    .findReplica(copy.getRecord().getId())
-                    .map(replica -> addSummary(copy, replica))
-                    .orElse(copy))
-        .toList();
+    return Lists.transform(
+        copies,
+        copy ->
+            replicas
+                .findReplica(copy.getRecord().getId())
+                .map(replica -> addSummary(copy, replica))
+                .orElse(copy));
   }
 
   static void loadSummaries(List<CopyCheckpoint> copies, ReplicaSet replicas) {

@@ -38,12 +38,12 @@ final class NamespaceCheckpointTest {
 
   @Test
   void roundTripPreservesContent() throws IOException {
-    assertThat(parse(CHECKPOINT.toBytes(0), "test")).isEqualTo(CHECKPOINT);
+    assertThat(parse(encodeCheckpoint(CHECKPOINT), "test")).isEqualTo(CHECKPOINT);
   }
 
   @Test
   void everyTruncationAndBitFlipIsRefused() throws IOException {
-    byte[] bytes = CHECKPOINT.toBytes(0);
+    byte[] bytes = encodeCheckpoint(CHECKPOINT);
     for (int bitIndex = 0; bitIndex < bytes.length * 8; bitIndex++) {
       byte[] modified = bytes.clone();
       modified[bitIndex / 8] ^= (byte) (1 << (bitIndex % 8));
@@ -70,7 +70,7 @@ final class NamespaceCheckpointTest {
   void mutationWithValidChecksumIsRefusedOrWellFormed(
       @ForAll @IntRange(max = 1000) int offset, @ForAll byte value, @ForAll boolean isTruncated)
       throws IOException {
-    byte[] bytes = CHECKPOINT.toBytes(0);
+    byte[] bytes = encodeCheckpoint(CHECKPOINT);
     int length = bytes.length - Integer.BYTES;
     bytes[offset % length] = value;
     byte[] mutated =
@@ -79,10 +79,10 @@ final class NamespaceCheckpointTest {
     try {
       parsed = parse(mutated, "test");
     } catch (IOException e) {
-      assertThat(mutated).isNotEqualTo(CHECKPOINT.toBytes(0));
+      assertThat(mutated).isNotEqualTo(encodeCheckpoint(CHECKPOINT));
       return;
     }
-    assertThat(parse(parsed.toBytes(0), "test")).isEqualTo(parsed);
+    assertThat(parse(encodeCheckpoint(parsed), "test")).isEqualTo(parsed);
   }
 
   private static NamespaceCheckpoint parse(byte[] bytes, String origin) throws IOException {
@@ -116,5 +116,11 @@ final class NamespaceCheckpointTest {
                 .setVersion(7))
         .setReceipts(ReceiptHistory.newBuilder().setEvictedVersion(3))
         .build();
+  }
+
+  private static byte[] encodeCheckpoint(NamespaceCheckpoint checkpoint) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    checkpoint.writeTo(bytes, /* tombstoneBytes= */ 0);
+    return bytes.toByteArray();
   }
 }

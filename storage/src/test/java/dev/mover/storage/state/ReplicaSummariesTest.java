@@ -36,7 +36,7 @@ final class ReplicaSummariesTest {
     Replica replica = replicas.advanceReplica(RECORD, List.of());
     replica.setKnownSizeBytes(5_000);
     replica.setKnownDigest(digest);
-    List<CopyCheckpoint> stored = ReplicaSummaries.addSummaries(COPIES, replicas);
+    List<CopyCheckpoint> stored = List.copyOf(ReplicaSummaries.addSummaries(COPIES, replicas));
 
     ReplicaSummaries.loadSummaries(COPIES, replicas);
     assertThat(replica.findKnownDigest()).isEmpty();
@@ -58,7 +58,7 @@ final class ReplicaSummariesTest {
     Replica original = before.advanceReplica(RECORD, List.of());
     assertThat(ReplicaSummaries.addSummaries(COPIES, before)).isEqualTo(COPIES);
     original.setKnownSizeBytes(5_000);
-    List<CopyCheckpoint> stored = ReplicaSummaries.addSummaries(COPIES, before);
+    List<CopyCheckpoint> stored = List.copyOf(ReplicaSummaries.addSummaries(COPIES, before));
 
     ReplicaSet after = TestReplicas.createReplicaSet(secondDirectory);
     Replica restarted = after.advanceReplica(RECORD, List.of());

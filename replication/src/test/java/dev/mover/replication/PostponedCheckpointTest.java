@@ -2,8 +2,11 @@ package dev.mover.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +31,29 @@ final class PostponedCheckpointTest {
         assertThat(node.getState().getDurableIndex()).isGreaterThan(indexBelowLimit);
       }
     }
+  }
+
+  /** Each interval lasts at least three quarters of the setting. */
+  @Test
+  void entryAfterAnIdleIntervalWaitsForTheEndOfTheNext() throws IOException {
+    try (TestGroup group = TestGroup.start(directory, 1, Map.of("log.checkpointInterval", "3s"))) {
+      TestNode node = group.waitForLeader();
+      group.proposeNames("first", 1);
+      Stopwatch sinceRequest = Stopwatch.createStarted();
+      node.getLog().requestCheckpoint();
+      waitForCheckpoint(group, node);
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
+
+      group.proposeNames("second", 1);
+      waitForCheckpoint(group, node);
+
+      assertThat(sinceRequest.elapsed()).isGreaterThanOrEqualTo(Duration.ofMillis(4_500));
+    }
+  }
+
+  private static void waitForCheckpoint(TestGroup group, TestNode node) throws IOException {
+    long index = node.getLog().getStatus().appliedIndex();
+    group.waitUntil("it has a checkpoint", () -> node.getState().getDurableIndex() >= index);
   }
 
   @Test

@@ -72,7 +72,10 @@ public final class ChangeIndex {
     }
   }
 
-  /** Returns a view of {@code copies}, which may have been captured earlier, with the current indexes. */
+  /**
+   * Returns a view of {@code copies}, which may have been captured earlier, with the current
+   * indexes.
+   */
   public List<CopyCheckpoint> addIndexes(List<CopyCheckpoint> copies) {
     return new MappedList<>(
         copies,

@@ -191,8 +191,8 @@ public final class NamespaceStateMachine {
   }
 
   /**
-   * Captures the state without copying the receipts. The supplier's list builds each element when it is read, so that no
-   * collection pause has to copy them all. That may be during later calls to
+   * Captures the state without copying the receipts. The supplier's list builds each element when
+   * it is read, so that no collection pause has to copy them all. That may be during later calls to
    * {@link #apply}: it omits later receipts, and records any eviction since the capture.
    */
   public Supplier<List<CopyCheckpoint>> captureCheckpoint() {

@@ -70,6 +70,10 @@ final class Checkpointer {
   }
 
   void startIfDue(long appliedIndex) throws IOException {
+    if (appliedIndex <= durableIndex && System.nanoTime() - dueNanos >= 0) {
+      // After an idle period, the first entry would otherwise start a checkpoint on every member.
+      dueNanos = drawDueNanos();
+    }
     long overdueNanos = System.nanoTime() - dueNanos;
     boolean isOffsetReached = appliedBytes + offsetBytes > triggerBytes;
     boolean isScheduled = isOffsetReached || overdueNanos >= 0;

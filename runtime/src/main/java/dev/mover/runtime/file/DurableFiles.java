@@ -1,14 +1,13 @@
 package dev.mover.runtime.file;
 
-import java.nio.channels.Channels;
-import java.io.OutputStream;
 import com.google.common.collect.Lists;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.failure.Failpoints;
 import dev.mover.runtime.failure.Fatal;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.FileVisitResult;

@@ -74,7 +74,8 @@ final class CheckpointStore {
   }
 
   synchronized void saveCheckpoint(NamespaceCheckpoint checkpoint) throws IOException {
-    DurableFiles.replace(file, output -> checkpoint.writeTo(output, tombstones.getExtent().sizeBytes()));
+    DurableFiles.replace(
+        file, output -> checkpoint.writeTo(output, tombstones.getExtent().sizeBytes()));
   }
 
   /** Writes the stored checkpoint and every tombstone, in the format that all builds read. */

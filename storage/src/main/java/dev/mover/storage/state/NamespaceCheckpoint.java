@@ -6,8 +6,8 @@ import dev.mover.protocol.DirectoryBackup;
 import dev.mover.protocol.EntryTerm;
 import dev.mover.protocol.SealCheck;
 import dev.mover.storage.peer.CheckpointHeader;
-import java.io.OutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.List;
 
 /** The records of a namespace at one log index, other than this member's stored tombstones. */

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class NamespaceLimiter {
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(20);
+  private static final Duration SPACE_PROBE_INTERVAL = Duration.ofMillis(2);
   private static final Duration TICK = Duration.ofMillis(10);
   private static final int TICKS_PER_CANCELLATION_CHECK = 8;
   private static final int MIN_WINDOW_SIZE = 4;
@@ -79,7 +80,17 @@ final class NamespaceLimiter {
   private boolean isTimerRunning;
   private long answerCount;
   private long nextProbeNanos = System.nanoTime();
+  private long nextSpaceProbeNanos = System.nanoTime();
   private int probeWindowIndex;
+
+  /** Returns true once per {@link #SPACE_PROBE_INTERVAL}, for the writes that wait for space. */
+  synchronized boolean tryStartSpaceProbe(long nowNanos) {
+    if (nowNanos - nextSpaceProbeNanos < 0) {
+      return false;
+    }
+    nextSpaceProbeNanos = nowNanos + SPACE_PROBE_INTERVAL.toNanos();
+    return true;
+  }
 
   /**
    * Queues a request for a permit. Actions that depend on the result must not block.

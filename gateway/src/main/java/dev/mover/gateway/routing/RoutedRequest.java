@@ -21,6 +21,7 @@ import dev.mover.rpc.connection.Cancellation;
 import dev.mover.rpc.service.NamespaceLocator;
 import dev.mover.rpc.service.StorageMethods;
 import dev.mover.runtime.failure.Failpoints;
+import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.spi.AccessException;
 import java.io.IOException;
 import java.time.Duration;
@@ -39,6 +40,8 @@ final class RoutedRequest {
       RouteTable routes,
       NamespaceLocator namespaces,
       ConcurrentMap<String, NamespaceLimiter> limitersByNamespace) {}
+
+  private static final Duration MAX_SPACE_PROBE_DELAY = Duration.ofSeconds(1);
 
   private final Context context;
   private final RequestClass requestClass;
@@ -210,14 +213,29 @@ final class RoutedRequest {
   private CompletableFuture<Permit> requestPermit() {
     long epoch = procedure.getRoute().getEpoch();
     trace.enterPhase(RequestTrace.Phase.QUEUE);
-    return context
-        .limitersByNamespace()
-        .computeIfAbsent(procedure.getRoute().getNamespace(), _ -> new NamespaceLimiter())
+    return getLimiter()
         .requestPermit(
             requestClass,
             resourceId,
             hasPriority,
             cause -> timer.isExpiredFor(cause) || isRouteOutdated(epoch));
+  }
+
+  private NamespaceLimiter getLimiter() {
+    return context
+        .limitersByNamespace()
+        .computeIfAbsent(procedure.getRoute().getNamespace(), _ -> new NamespaceLimiter());
+  }
+
+  /** A full namespace may hold thousands of writes, whose probes would all get the same answer. */
+  private void awaitSpaceProbe() {
+    Deadline deadline = Deadline.after(MAX_SPACE_PROBE_DELAY);
+    while (!deadline.isExpired()
+        && !timer.isExpired()
+        && !isRouteOutdated(procedure.getRoute().getEpoch())
+        && !getLimiter().tryStartSpaceProbe(System.nanoTime())) {
+      timer.waitBeforeRetry();
+    }
   }
 
   /** Returns whether the resource has a later route than {@code epoch}, or has been removed. */
@@ -351,7 +369,12 @@ final class RoutedRequest {
     trace.enterPhase(RequestTrace.Phase.HOLD);
     switch (action) {
       case Action.Replay _ -> {}
-      case Action.Hold _ -> timer.waitBeforeRetry();
+      case Action.Hold _ -> {
+        timer.waitBeforeRetry();
+        if (procedure.probesSpace()) {
+          awaitSpaceProbe();
+        }
+      }
       case Action.Activate(NamespaceCommand command) -> {
         Failpoints.reach("gateway.before-activate", resourceId);
         // The call repeats its attempts without reading the route, which a recovery may change.

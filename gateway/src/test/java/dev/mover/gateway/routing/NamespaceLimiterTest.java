@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -18,6 +19,19 @@ class NamespaceLimiterTest {
   private static final int WINDOW_SIZE = RequestClass.READ.maxWindowSize;
 
   private final NamespaceLimiter limiter = new NamespaceLimiter();
+
+  @Test
+  void spaceProbesOfAllHeldWritesShareOneRate() {
+    NamespaceLimiter fullNamespace = new NamespaceLimiter();
+    long startNanos = System.nanoTime();
+
+    long probeCount =
+        LongStream.range(0, 50_000)
+            .filter(index -> fullNamespace.tryStartSpaceProbe(startNanos + index * 20_000))
+            .count();
+
+    assertThat(probeCount).isEqualTo(500);
+  }
 
   @Test
   void eachAnswerReleasesOneQueuedRequestAndReplaysComeFirst() {

@@ -24,8 +24,8 @@ public final class BusyCopyService {
 
   private static final int SIZE_CONCURRENCY = 16;
 
-  /** A gateway repeats a held write several times in this period. */
-  private static final Duration HOLD_PERIOD = Duration.ofSeconds(1);
+  /** A gateway repeats a held write about once a second, or more often. */
+  private static final Duration HOLD_PERIOD = Duration.ofSeconds(2);
 
   private record Sample(Replica replica, BusyCopies.BusyCopy.Builder copy) {}
 

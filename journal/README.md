@@ -36,6 +36,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Bulk transfer](bulk-transfer.md)
 - [Bulk streams](bulk-streams.md)
 - [Slow members in a bulk copy](stragglers.md)
+- [The moves and members that end a drain](critical-moves.md)
 - [The start, the order and the tail of a drain](drain-tails.md)
 - [Doing each check once](single-checks.md)
 - [The sweep's cost for each small copy](sweep-cost.md)

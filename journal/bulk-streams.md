@@ -142,4 +142,4 @@ The script reads its counters between the move and the sweep twice, and misses w
 | The delay probes | About 0.08 cores for each active member, since reduced | |
 
 On separate machines the processors are no longer the first limit. At full size (`ecc26530`) the source's limit for its clients held work back from second 6 to 34, and pieces share that queue in proportion to their windows.
-The move of 1 GiB has at most 8 pieces in it, took 45 s, and switched 14 s after all others. A minimum window of up to 32 is the next thing to try.
+The move of 1 GiB has at most 8 pieces in it, took 45 s, and switched 14 s after all others. [Critical moves](critical-moves.md) continues from there.

@@ -65,9 +65,7 @@ final class GrowingPackTest {
     ByteArrayOutputStream secondClient = new ByteArrayOutputStream();
     FutureTask<Boolean> second = startSharingClient(secondClient);
 
-    producePack(
-        client,
-        pauseResponse(() -> Math.min(client.size(), secondClient.size()) > response.length / 4));
+    producePack(client, pauseResponse(() -> hasEntries(client) && hasEntries(secondClient)));
 
     assertThat(second.get()).isTrue();
     assertWholePack(client);
@@ -113,7 +111,7 @@ final class GrowingPackTest {
         new BulkOutputStream() {
           @Override
           public void write(byte[] source, int offset, int length) {
-            if (client.size() > 1000) {
+            if (hasEntries(client)) {
               waitUntil(() -> entryRequestCount.get() > 0);
             }
             client.write(source, offset, length);
@@ -154,7 +152,7 @@ final class GrowingPackTest {
           @Override
           public void write(byte[] source, int offset, int length) throws IOException {
             if (length > 10_000) {
-              waitUntil(() -> secondClient.size() > 10_000);
+              waitUntil(() -> hasEntries(secondClient));
               failureCount.incrementAndGet();
               throw new IOException("disconnected");
             }
@@ -186,6 +184,11 @@ final class GrowingPackTest {
       assertThat(output.toByteArray()).isEqualTo(content);
       assertThat(preamble.getAnnouncement()).isNull();
     }
+  }
+
+  /** Lines and keepalives are ASCII. */
+  private static boolean hasEntries(ByteArrayOutputStream received) {
+    return Bytes.contains(received.toByteArray(), (byte) 0xff);
   }
 
   private static void waitUntil(BooleanSupplier condition) {

@@ -37,3 +37,9 @@ One repository of 800 files had 50 pushes to HEAD, 200 one-commit fetches and 10
 32 clients whose depth-1 clones all missed the cache cost the three members 36, 30 and 29 ms for each clone, so the choice spreads the work.
 Two fault runs of 120 s, one with TLS, had 172 faults of which 39 were kills, 9,767 fetches and 33,518 ref listings, and no violation.
 In the first, the gateways' counters showed about half of the streamed reads from the cache and a fifth from followers.
+
+`bench/git-reads.py --cases busy` repeats that load for 15 s with two moves, and checks that each ref listing shows every push that was acknowledged before it. In three runs of `ff022f1a` on
+[the quiet machine](reachability-index.md#beside-git-in-one-run) no request failed, and the moves took 0.5 to 0.8 s. The p99 was 41–45 ms for a push, 18–23 ms for a fetch and 239–266 ms for a clone.
+
+A further fault run (seed 9801, 150 s, with checkpoints in the build) had 111 faults, 492 completed moves, 8,339 fetches, 27,242 ref listings and no violation. The gateways' counters, sampled each second,
+showed at least 7,993 reads from the cache, 3,281 from followers and 4,777 from leaders. None of its packs is large enough for a checkpoint.

@@ -72,9 +72,9 @@ All measured, **one run each**, on a shared host with 32 cores and a load averag
 | History | Before | `repo gc` | Then `--prune 0s` | `git repack -adf` |
 |---|---|---|---|---|
 | git/git in 24,652 thin pushes, the store alone | 211 MB | 142 MB; 86 s, 222 s of CPU | 125 MB; 36 s | 142 MB; 61 s, 149 s of CPU |
-| `bench/repack.py`, 50,000 pushes, three members, with `--wait` | 116 MB | 93 MB; 23 s, 79 s of CPU on the leader and 3 to 4 s on each follower | 82 MB; 10 s | 213 MB; 13 s, 34 s of CPU |
+| An earlier history of `bench/repack.py`, 50,000 pushes, three members, with `--wait` | 116 MB | 93 MB; 23 s, 79 s of CPU on the leader and 3 to 4 s on each follower | 82 MB; 10 s | 213 MB; 13 s, 34 s of CPU |
 
-The second row flatters mover: git's search does badly on thousands of similar versions of one file, and its result is larger than the replica was before. The first row has no garbage, so its prune shows
+**Git's 213 MB is an error of the script**, which was first blamed on git's search. Git kept the replica's old packs beside its new one, so its result was 97 MB. The first row has no garbage, so its prune shows
 what a second pass gains: it searches the objects that the first left whole. That can lengthen a chain to 100, which the next repack cuts to 50.
 
 Of the first row's 86 s, the selection took 15, the search on six threads 42, and the writing 15. JGit's delta encoder had 65% of the samples. The delta cache has since been made four times as large, which was not timed.
@@ -91,3 +91,8 @@ Under pushes to the same repository from 8 clients, with heaps of 1 GiB, no push
 - **Wrong guess: the remainders would shrink at once.** Each must store a whole base for every file that it touches. At 1,394 pushes a second the seven remainders had 117,871 down to 7,446 objects,
   and the result was 6% larger than the packs that it replaced. The rounds now continue while they shrink and compress faster, and a repack that pushes outrun is refused. Neither change was timed.
 - **Not done.** A repack rewrites and sends everything, LFS objects too, because members share no pack that an entry could name as kept. Nothing starts one automatically.
+
+### The history that grew to 2.6 times git's size
+
+`bench/repack.py` now pushes that history: 50,000 thin pushes to 5,000 files, one in twenty forced. In one run of `976d6da5` on the shared host, the replica had 197.0 MB, and `git repack -adf` wrote 90.7 MB.
+`repo gc` left 89.6 MB, **0.99 times git's** against a target of 1.2, and a prune 83.2 MB. Until an operator runs it, the replica has 2.2 times git's size.

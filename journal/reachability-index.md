@@ -63,3 +63,36 @@ The index alone cut the storage node's CPU time for a `blob:none` clone from 5.3
   The threshold is now 16 commits, or one for each 16,384 objects. Those two figures were not measured again.
 - **Costs.** Each member walks an imported history once: about 14 s of CPU time for git/git on the loaded host (estimated from the followers' totals). A clone that arrives before that has ended walks too, and took 13 s, against 9.6 s before in another run.
 - **Still worse than git:** a shallow pack is 10–40% larger, because new entries get no search for a base and the fastest compression.
+
+## Beside git, in one run
+
+`bench/git-reads.py` at `ff022f1a`, three runs on a machine with 32 cores that ran nothing else, with all nodes on one disk and no TLS. Git 2.39.5 has bitmaps and a commit graph, and runs on a pipe without HTTP.
+That machine had no real repository, so its history is generated: 60,000 commits of 5,000 files, 290 MB. The real ones ran on the shared host (load average about 100 to 290, tmpfs), on a build that differs from that commit in one check of free space.
+Times are multiples of git's, and each figure is one run's median.
+
+| | Target | Generated | git/git | django | redis |
+|---|---|---|---|---|---|
+| First clone after a move, two moves a run | ≤ 1 | 0.63, **1.22**; 0.69, 0.59; 0.59, 0.53 | 0.77, 0.59; **1.03**, 0.76; 0.81, 0.64 | 0.61–0.72 | 0.44–0.68 |
+| `blob:none` | ≤ 1 | **1.24, 1.28, 1.36** | 0.65, **1.07**, 0.80 | **1.23, 1.32, 1.18** | 0.67, 0.65, 0.76 |
+| 16 equal clones | ≤ 0.5 | 0.45, 0.47, 0.49 | 0.46, **0.57**, 0.43 | **0.66**, 0.44, **0.60** | **0.55**, 0.46, **0.64** |
+| Equal depth-1 clones on 8 cores, as a multiple of git's rate | ≥ 10 | 28, 33, 40 | 86, 77, 78 | 69, 85, 116 | 90, 97, 113 |
+| One clone | | 1.25, 0.61, 0.47 | 0.63, 1.04, 0.74 | 0.65, 0.72, 0.74 | 0.52, 0.51, 0.58 |
+| The first depth-1 clone | | 0.47, 0.47, 0.51 | 0.44, 0.39, 0.47 | 0.61, 0.48, 0.36 | 0.48, 0.46, 0.43 |
+| Fetch of 1,000 commits | | 0.71, 0.99, 0.87 | 0.63, 0.90, 0.75 | 0.96, 0.87, 0.83 | 0.55, 0.59, 0.67 |
+| Of 50 | | 1.21, 1.37, 1.19 | 0.99, 1.15, 1.15 | 0.95, 1.23, 1.16 | 0.97, 0.80, 0.92 |
+| Of 1 | | 0.10, 0.11, 0.12 | 0.34, 0.50, 0.36 | 0.21, 0.29, 0.25 | 0.78, 0.87, 0.75 |
+
+| In the same runs of the quiet machine | Target | mover | git |
+|---|---|---|---|
+| One commit in 300,000 files | ≤ git's | 7.2, 9.2, 8.9 ms | 16.7, 18.7, 21.3 ms |
+| Pushes a second from 16 clients, with 100,000 refs | ≥ 500 | 541, 531, **475** | 38, 40, 38 |
+| With those refs hidden | ≥ 1,500 | 1,830, 2,104, 1,766 | 66, 72, 66 |
+
+What stands in the way of the misses:
+
+- **`blob:none`** misses where the pack has many small entries: 229 to 235 ms against git's 173 to 184. Git copies runs of a bitmapped pack unread. Mover checks each entry's CRC, because it must send no damaged byte, and rewrites its header, on one thread.
+  The [announced ids](response-cache.md#sending-while-receiving) add about 15 ms; without them it took 1.03 to 1.24 times git's time. The shares of the rest were not profiled.
+- **16 clones** meet the target on the quiet machine, with little margin. The first pack takes 0.65 s alone, and all 16 take 0.85 s, so what remains is one member's single thread.
+- **Pushes with visible refs** are at the target, not safely above it. Each moves an advertisement of about 6.6 MB, so 500 a second are 3.3 GB/s to 16 clients in Python. Whether they or the servers bound it was not measured.
+- **The slow first run** (1.25 and 1.22) also slowed the other build, to 1.22 and 1.36. Its cause was not found.
+- A one-commit fetch sent 1.9 and 3.1 times git's bytes for git/git and django, and a shallow pack 4 to 13% more.

@@ -23,8 +23,36 @@ The first version took any change outside the refs for a change of policy. When 
 
 ## Sending while receiving
 
-A pack is still withheld until it is complete, and equal requests wait for the same one. Sending it earlier would bring back [a failure](bugs/clone-not-resumed.md) for every clone whose node exits meanwhile,
-because members do not produce equal bytes. The request that came first receives the response. If its client leaves or stalls for 10 s, a waiting one takes over.
+At first every pack was withheld until it was complete. Members do not produce equal bytes, so a clone that had received part of one [failed if its node exited](bugs/clone-not-resumed.md).
+To continue it, the client must have only whole entries, and the rest must have exactly the number of objects that the pack's header announced.
+
+| Option | Assessment |
+|---|---|
+| Stream only if two members have equal packs | A merge or a repack can end that before the failure. Not built |
+| After a failure, index the spooled prefix and repeat the request without those objects | Costs nothing until then, but the gateway would have to resolve deltas, and the next selection may have another size. Not built |
+| An id beside each entry | The earlier prototype. It added 15% to the response, and a new tag changed the count |
+| **All ids first, and a checkpoint between entries every 4 MiB** | Chosen. The ids fix the count, and the remaining entries are a request that members of 0.3.0 already answer for a damaged peer |
+
+A checkpoint names the next index and the bases that were written ahead of it. Clients read the spool up to the last checkpoint, so a large entry is withheld whole. A thread of its own fills the spool, so no client delays it.
+After a node failure that thread hashes the prefix, requests the rest at once, and appends the trailer. If the spool fills instead, each client reads the prefix and then requests the rest itself, which fails if the repository was deleted or its commit pruned by then.
+
+Three kinds of pack are still withheld. Below 16 MiB they are on the heap. A tag that only `include-tag` selected could be pruned before the second request, although the first could still be answered.
+And the list of ids must fit a member's pool for requests. For these, the request that came first receives the response; if its client leaves or stalls for 10 s, a waiting one takes over.
+
+`e601846c` and `ff022f1a` ran alternately on [the quiet machine](reachability-index.md#beside-git-in-one-run), three times each:
+
+| | Withheld | With checkpoints |
+|---|---|---|
+| 16 equal clones | 1.17, 1.25, 1.16 s | 0.89, 0.84, 0.86 s |
+| The same, as a multiple of git's speed | 1.59, 1.68, 1.59 | 2.23, 2.14, 2.05 |
+| One clone | 1.93, 0.88, 0.78 s | 1.39, 0.63, 0.69 s |
+| `blob:none` | 232, 219, 196 ms | 229, 231, 235 ms |
+
+**The cost** is the last row: the ids are read and sent before the first entry, which for a pack of small objects takes longer than the overlap saves. Sending them between the entries would not help, since a checkpoint needs all of them.
+Omitting checkpoints below some mean entry size would; that was not tried.
+
+With redis pushed in eight parts, a member was killed in each of five rounds of three equal clones. Four rounds resumed at a checkpoint, and `git index-pack` accepted all five packs.
+An independent run completed 110 of 110 stock clones of 57 MiB, over HTTP and SSH, across 18 kills, freezes, partitions, moves, repacks and prunes. A full spool was tested only in `GrowingPackTest`.
 
 ## Space
 
@@ -47,6 +75,3 @@ The conditions are [those of the index](reachability-index.md#measurements). Cli
 
 A clone of 320 MB first cost the gateway 2.3 s of CPU time, mostly in thread switches: it wrote and read its spool file 64 KiB at a time, on another thread. Batches of 960 KiB left 0.9 to 1.1 s.
 Hashing the pack on a second thread then took the 16 clones from 1.5 to between 1.7 and 2.2 times git's speed.
-
-**What stands in the way of twice git's speed in every round** is the withholding. A clone's first pack byte arrives after 0.6 to 0.8 s and its last 0.3 to 0.4 s later, so overlapping the two would save a third (extrapolated).
-A stock client would not notice, since it indexes that pack for half a minute.

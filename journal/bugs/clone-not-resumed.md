@@ -13,6 +13,8 @@
 | An order that depends only on the objects | It does not suffice. A merge keeps an object whole or as a delta depending on its inputs, a push changes the included tags, and free memory decides about offset deltas |
 | Resume at an object | The client may have a part of an entry, which no other member need store. The gateway would have to inflate every response to find and withhold entries, and learn their ids from the node |
 
+Large packs have since been [sent while they are spooled](../response-cache.md#sending-while-receiving), up to an entry after which any member can continue.
+
 **What remains.** A response that finds [no space](../../docs/request-path.md#resumed-reads) is streamed and resumed as before. The gateway cannot withhold what it cannot store, and a refusal would fail every such clone instead of a few.
 A pack without a side band is streamed too, because no keepalive could be sent for it.
 

@@ -141,5 +141,6 @@ Each file records one design decision: the problem, the options with their numbe
 - [Review against specifications, libraries and the intended design](independent-review.md)
 - [Review of the storage node's recovery paths](storage-review.md)
 - [Independent review of the changes to deletion in 0.4.0](deletion-review.md)
+- [An independent check of the promises of 0.4.0](promise-check.md)
 - [Two suspected losses in a repository's store](suspected-repository-losses.md)
 - [Following the manual](manual-walk-through.md)

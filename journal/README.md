@@ -126,7 +126,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Runs on one host at `20600e1`](one-host-runs.md)
 - [Runs with large and busy resources before 0.1.0](large-resource-runs.md)
 - [What appeared only on many machines](scale.md)
-- [Runs on many machines before 0.1.0](scale-runs.md)
+- [Runs on many machines](scale-runs.md)
 - [Growth under repeated drains](soak.md)
 - [Times of operator commands](operation-times.md)
 - [Building and starting the command line](launcher.md)

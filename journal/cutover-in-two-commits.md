@@ -66,12 +66,43 @@ The delays to a namespace that the gateway had never used fell from 96, 145 and 
 | Redirecting the write before `Seal` has committed | Its validation needs the remainder, which the destination applies no earlier |
 | `Seal` directly behind the last write | The remainder can leave only once that write has committed |
 
+## Where the delay goes in a drain
+
+A temporary trace timed each step of a drain of 3,060 repositories and 220 volumes into six namespaces, under 700 pushes/s with TLS and the trained cache. It is one run on a dedicated machine with 32 cores.
+The delay was **8.6 ms at the median and 38 ms at p99** over 363 probed moves, which meets the target. On a shared host at a load average of 90, it was 27 and 378 ms.
+
+| Median; p90 in ms since the gate closed | 242 repositories | 134 volumes |
+|---|---|---|
+| The write in flight has committed | 1.0; 5.5 | 1.4; 8.1 |
+| `Seal` has committed | 4.9; 15.1 | 6.0; 19.0 |
+| The destination has committed the remainder | 5.9; 15.8 | 7.8; 19.2 |
+| It has received the held write | 7.0; 18.1 | 7.2; 21.7 |
+| It has validated and decided it | 8.7; 20.6 | 10.7; 26.2 |
+| The write has committed | 13.4; 28.6 | 16.8; 33.6 |
+
+The commits are about 70% of that. In the ten slowest cutovers they were slower too, and no other step took more than 14 ms.
+
+**At full size the target is missed:** 17 and 141 ms over 34 moves at `ecc26530`, and 26 and 205 ms at `976d6da5`. An ordinary write of a probe took 13 ms at the median there and 48 ms at p99, and a push to a destination 25 and 141 ms.
+The destinations' threads waited for a processor a third of the time. One more commit and one more hop are therefore about 10 ms, and the tail is that of the destinations' own pushes.
+The measure also takes the slowest of all writes that overlap the cutover: the slowest of four ordinary writes alone would give 8 and 57 ms (extrapolated from their histogram).
+Only forwarding would save that commit, and it is unsafe. With 34 samples, the p99 is the maximum.
+
+### Two cutovers of 0.86 s
+
+One was in `four-drains` and one in `busy-volumes`, at `8125d71e`. **Wrong guess:** the gate's timeout of 750 ms and the 100 ms for which `Activate` awaits the remainder. The generators' histograms for each second show other causes:
+
+| Run | In the second of that write |
+|---|---|
+| `four-drains` | A destination's leader was silent and was replaced, and its host's sampler ran 0.5 s late. All three generators had pushes of over 0.7 s |
+| `busy-volumes` | Every kind of write of one generator stalled for 0.9–1.2 s, also its pushes to other namespaces. The other generator, with the same gateways and source, had nothing above 0.5 s |
+
+The logs do not name the probed moves, so the first rests on the time alone. What stalled the one generator is unknown.
+
+**Another wrong guess** was that a volume's first write verifies its sums inside the pause. The restore has done that already, except for the small volumes of a batch, which have one page of them.
+
 ## What remains
 
-- On separate machines at `8125d71e`, the median and the slowest delay were 5.7 and 47 ms behind 400 Mbit/s (49 moves), 13 and 855 ms in `busy-volumes` (37), and 14 and 863 ms in `four-drains` (76).
-  **The two slow ones are unexplained.** Both are close to the gate's timeout of 750 ms, but no move logged a retry. A destination of `four-drains` had an election, and `busy-volumes` had none.
-  The source's leader now logs the phases of a cutover above 250 ms,
-  and each fallback to `Pause`. The remainder's limit was 1 MiB then, which 5,000 block writes a second fill in 50 ms; it is now 4 MiB, which was not timed.
+- The source's leader logs the phases of a cutover above 250 ms, and each fallback to `Pause`. The remainder's limit is 4 MiB; 5,000 block writes a second had filled the earlier 1 MiB in 50 ms. That change was not timed.
 - The delay is a commit and a few hops, so it follows the load of both namespaces. No sequence helps a destination whose ordinary writes are late.
 - The failing seed had no remainder. The directory and the source lost entries, the source served without the directory, and the destination then lost its `Purge`. That is the gap which [reconciliation](reconciliation.md#what-remains) lists.
 - In the model, a group that has lost a copy's whole record is held like any recovered source. Without that, a stale `Stage`, bulk copy and `Activate` give two active copies; the model has no `Supersede` by the directory.

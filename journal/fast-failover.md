@@ -83,6 +83,8 @@ Gateways also need new TLS connections to it. Validating a sample of committed p
 Without a drain, `bench/failover.py` at 400 pushes/s on a dedicated machine gave 351–501 ms in twelve failovers (median 390), and no election in nine disk stalls or three runs with a third of the processor time lost.
 The build before [the longer deferral](push-cost.md) gave 326–754 ms (median 397).
 
+At the end of 0.4.0's development, the same benchmark on 8 cores of a dedicated machine gave 344–473 ms in six failovers, and no election in six disk stalls.
+
 ## A warm successor
 
 In a local profile, a new leader used 1,050 ms of CPU time in its first 700 ms: half in the interpreter, a quarter in TLS handshakes and 14% in SHA-1 that had never been compiled. It also loaded 110 classes.

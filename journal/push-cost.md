@@ -97,6 +97,48 @@ The rest is two HTTP requests and four round trips between nodes, each on a slee
 Thin packs were not built either. A completed pack above 1 MiB is a payload, which each member writes once and links. Completing it on each member would save its transfer,
 but write the same bytes, compress the base three times instead of once, and make the redo of an entry depend on that member's older packs.
 
+### A third look
+
+One run at each rate on a shared host, in ms per push without compilation: 4.5 at 100 pushes a second, and about 2.4 at 1,000 (by sampling). **Both targets are still missed.**
+At 1,000 a second, a fifth of the samples are the kernel's context switches and wake-ups. No Java method has 1%.
+
+One cost did grow: three tasks of a storage node read every open store each second, at about 7 µs of cache misses for each. The benchmark's 1,000 repositories hid that, and a production namespace keeps 8,192 open.
+They now examine the recently used replicas, and the others every tenth run at most (`RecentUseFilter`). With 8,000 repositories at 100 pushes a second, in two simultaneous pairs on a shared host:
+
+| ms per push | Before | Now |
+|---|---|---|
+| Periodic tasks of the three members | 1.48, 1.51 | 0.95, 0.93 |
+| All, without compilation | 5.75, 5.87 | 5.12, 5.29 |
+
+The cost is that a compaction after a checkpoint can begin 10 s later on a node with over 1,280 open replicas. A [checkpoint](scale-runs.md#what-was-late) also grows with the namespace.
+
+## Thin packs
+
+They were considered once more, with real histories, and **not built**. Each of the last 500 first-parent commits was packed as git would push it (measured):
+
+| Mean KiB per push | Thin | Completed | Pushes that only their bases take above 1 MiB | Bytes of bases that were pushed in the last 3 minutes |
+|---|---|---|---|---|
+| django | 4.1 | 50 | 1 | 8% |
+| redis | 5.6 | 132 | 5 | 1% |
+| git | 6.8 | 160 | 4 | 23% |
+
+The generated pushes have no deltas, so the figures above omit this cost. Such packs were pushed one after the other to a new cluster, which still zero-filled its segments, on a shared host (two rounds each):
+
+| For each push | 400 commits of redis | 40 edits of 500 bytes in a text file of 3 MB |
+|---|---|---|
+| KiB received; written by three members, with the flush | 5.9; 892 and 770 | 0.8; 2,093 and 2,147 |
+| Median latency, ms | 15, 14 | 62, 65 |
+| The leader's CPU time, ms: all; compressing bases; hashing with collision detection; inflating | 15; 4.4; 2.1; 1.5 | 64; 22; 14; 8 |
+
+A thin pack in the log would save over 90% of a push's bytes on the network and in the log. At those histories' own pace, the flush would still write 77–99% of the bases, so the disks would be spared about half. What stands in the way:
+
+- **Each member would have to complete the pack.** Inflating, verifying and compressing the bases takes about 6 ms for redis, which the followers do not spend now. Processors are a destination's scarcest resource.
+  Copying the stored chain instead avoids that, but needs another merger and another proof.
+- **A flush would depend on older packs.** Today a damaged pack never stops a checkpoint, and each logged push is whole by itself. The flush would need a path that repairs the replica first.
+- **Every reader of unflushed packs** assumes that a delta's base is in the same pack: fetches, walks, the reachability index, snapshots and repacks.
+
+Copying a base that is stored whole, instead of compressing it again, would save up to a fifth of the leader's time (estimated) without any of that. It was not built, because the base of an often edited file is a delta.
+
 ## Large pushes
 
 Keepalives already reach git while a push waits. `ValidationQueue` now runs one validation per two cores in each size class. One queue for all sizes would hold a 5 MiB push behind one of 10 GiB,

@@ -1,6 +1,7 @@
-# Runs on many machines before 0.1.0
+# Runs on many machines
 
 Every figure is measured, once. No acknowledged write was lost and no answer was wrong.
+The last section has [100 namespaces and 20 million resources](#100-namespaces-and-20-million-resources); the others are from before 0.1.0.
 
 | Claim | Measured on [96 machines](#full-size), at `2a00410` | Not measured |
 |---|---|---|
@@ -276,3 +277,53 @@ On one host behind a 500 Mbit/s link, a read-back of 3,000 volumes had the same 
 Destination nodes grew to about 550 MiB each, and the host had up to 27,500 threads. The script therefore drains to three namespaces only,
 which has not been measured at this size. With 3 namespaces, at `624a1a7`, the same drain
 emptied the source in 343 s on 16 shared cores, and lost none of 511,095 writes.
+
+## 100 namespaces and 20 million resources
+
+Commit `976d6da5`, with TLS. The question was whether a cluster of the target's size starts, idles and restarts, and what push capacity it has. Each of 100 storage hosts had **one core** and 4 GiB for three members
+with heaps of 900 MiB, **without the trained start-up cache**. There were 3 directory hosts, 10 gateways and 6 clients. The resources were empty.
+
+| Step | Result |
+|---|---|
+| Start | All nodes were ready within 200 s; it was not timed more closely |
+| Creation of 20,022,800 resources | 2,066 s: 12,000 a second at first, and 9,000 at the end. The directory's apply thread was 95% busy, and its database had 2.6 GB at 13 million |
+| Idle cores, 10–40 s later | A storage host 0.05 at the median; the directory's leader 1.9; a gateway 1.2–1.7, which was not examined |
+| After SIGKILL of every node, until the first; half; 90%; all of the namespaces served a ref listing | 40; 56; 74; 104 s |
+| Until the gateways had every route | 148–173 s, in 2.2 GiB of heap. They then used 0.02 cores |
+
+### Push capacity at 6 and 60 namespaces
+
+`bench/scale/measure-capacity.sh` ran a few minutes after that restart, with 1,000 more repositories in each namespace. A step lasts 22 s, and checkpoints have their default interval.
+Each set of 6 namespaces had one gateway, and 60 had ten. In the ring of hosts, 6 namespaces share 8 of them and 60 share 62, which favours the former.
+
+| Namespaces | Pushes/s for each | Over 2 s | p50; p99 |
+|---|---|---|---|
+| 6, three sets at once | **115, 80 and 115** were sustained | At most 0.01% | 18–41 ms; 0.1–1.2 s |
+| 60 | 80 | **0.75%**, and 11 failed attempts | 50 ms; 1.8 s |
+| 60, four minutes later | 50 | **0.28%** | 25 ms; 1.3 s |
+
+No rate was sustained at 60, so that is **under 43% of linear, against a target of 80%**. The median shows spare capacity at both rates: the tail fails. Some pushes of the import before it timed out.
+
+### What was late
+
+By the gateways' logs, five members had most of the late pushes at 80 a second, each during 3–20 s. Their hosts had lost 3–5% of their time to other tenants, as the median host had. So no bad host is the cause.
+**Four of the five had just become the leader,** on a core that two other members used, and probably with uncompiled code. There were 24 changes of leader in that minute, and 16 in that of the second run.
+One episode spoils a step of 60 namespaces, and they have ten times as many as 6.
+
+The nodes logged neither collections nor checkpoints, so the cause of the elections is inferred. Checkpoints of 200,000 copies were timed on a shared host instead, with the same heap and one collector thread
+(one simultaneous pair, five checkpoints each):
+
+| For each checkpoint | Before | Streamed |
+|---|---|---|
+| CPU time of its thread; of the collector | 1,140; 690 ms | 700; 240 ms |
+| The apply thread is blocked for | 200 ms | 150 ms |
+| Collection pauses of the three members: the longest; the sum for each | 83 ms; 120–200 ms | 27 ms; 30–50 ms |
+
+- **A checkpoint built three lists of every copy,** and the whole file twice. It now builds one copy at a time, and streams it.
+- **An idle period removed the checkpoints' jitter.** Every member was overdue, so the first write started all checkpoints at once: 6 s of work for each core. Followers reported a silent leader 22 times in the first 4 s of the second run,
+  and less than once in 2 s before it. An idle member now begins a new interval. Its gain was not measured.
+
+**The run was not repeated with these changes.** What stands in the way:
+
+- A checkpoint still writes every record, so it costs about 1 s at 200,000 copies however few have changed. Writing only the changed ones needs a new format.
+- One core for three members leaves nothing for a new leader's compilation. A [deployment](../docs/deployment.md#sizing) has two cores for each member, and the trained cache.

@@ -113,3 +113,27 @@ and both became candidates. The one with the lower node id now yields for that r
 `bench drain --fault gateway-kill` at `41f4429` overloaded the host, on which the run used 25 of 32 cores: 6,517 and 6,270 pushes were never sent in two runs.
 The suspect was the new heap flags, which keep a gateway's heap small. With the previous flags, one run still had 1,577. With the new ones, the surviving
 gateway paused for 1.6 s in a run of 70 s, without a full collection. Three runs do not exclude a contribution; the CPU time was not profiled.
+
+## Recovery from twice the push capacity
+
+`bench/overload.py` runs a cluster with one namespace on 4 cores, offers twice its capacity for 25 s, and then 0.6 times. It has recovered once no new push fails or takes over 2 s, and the guard is 5 s.
+All runs were on a shared host at a load average of 50–130. The pairs ran at the same time.
+
+| | 0.4.0, alone | 0.4.0; 0.3.0 | 0.4.0; 0.3.0 |
+|---|---|---|---|
+| Capacity, pushes/s | 4,600 | 3,475; 4,253 | 2,960; 3,087 |
+| Completed during the overload, per second | 3,327 | 1,852; 1,880 | 2,879; 3,640 |
+| Recovery, s | **8.8** | 2.0; 3.5 | 2.1; 0.6 |
+
+The guard held in two of three runs. In the other, the throughput halved for 8 s around the end of the overload, because of a checkpoint or of the host.
+The capacity of 0.4.0 was lower in both pairs, which this host cannot confirm.
+
+**The recovery is the time to work off the gateway's queue, which is bounded by a count:** 7,168 requests for one namespace. That is 2 s of work here, but a whole hold timeout for a namespace of one core, or behind many gateways.
+The guard therefore does not hold in general (extrapolated). Two ways to bound it by time were rejected:
+
+| Option | Why not |
+|---|---|
+| Refuse advertisements once the queue has been slow for some seconds | Pushes that are now late after an outage or a stall would fail |
+| Serve the newest request first | The oldest would reach their hold timeout, which they now avoid |
+
+**Mistake:** the first client ignored `Connection: close`, which the gateway sends near its connection limit, and had more pushes outstanding than there are ports. That looked like a collapse to a tenth of the capacity.

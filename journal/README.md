@@ -109,6 +109,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The layout of a volume](volume-layout.md)
 - [The speed of volumes](volume-speed.md)
 - [Copies, snapshots and growth](resource-copies.md)
+- [Volumes beside qemu-nbd and the same hops in C](volume-peers.md)
 - [Write-back of volume writes](volume-write-back.md)
 - [Several commits of one volume in flight](volume-pipelining.md)
 - [One ledger for disk space](disk-ledger.md)

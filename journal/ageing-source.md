@@ -61,7 +61,7 @@ At `8125d71e` volumes waited up to 7.5 s after the request.
 | The slow start: half of the 102 moves began after 2.9 s | With held writes the drain starts with 24 moves |
 | Two of the first three moves were the largest repositories, which kept the links for up to 5.5 s | Held resources precede those that would be the tail. They may add half of the byte window if idle ones fill it |
 | Each held push is repeated and so raises its repository's rate, but a volume's client stops. Seven of nine volumes began after 1.8–3.4 s | A held volume ranks with the highest rate |
-| Each held write asked for space 13 times a second: 50,000 calls at 200 pushes a second (calculated) | A gateway's writes share 500 probes a second. Each still asks once a second, and at once when its route changes |
+| Each held write asked for space 13 times a second: 50,000 calls at 200 pushes a second (calculated). At `976d6da5` the leader then used 2.2 cores and each gateway 2.8, in one run on a shared host | A gateway's writes share 500 probes a second. Each still asks once a second, and at once when its route changes |
 
-**None of these was measured alone.** Two runs on a shared host at a load average of 150 were overloaded before the drain. A volume is writable only once it has moved, so 5 s cannot be met for one whose transfer takes longer:
+**None of these was measured alone.** The runs on a shared host were overloaded before the drain, or were ended early. A volume is writable only once it has moved, so 5 s cannot be met for one whose transfer takes longer:
 the one of 128 MiB took 6.6 s to a member that lost 22% of its processor time.

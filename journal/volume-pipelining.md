@@ -69,7 +69,7 @@ A later series was undisturbed, but had no `qemu-nbd`:
 
 What stands in the way:
 
-- **Depth 32 is 2.2 times from the same hops in C** (15,600 at the least), against a target of 1.5. Depth 1 is within 1.3 times of their 700–850. Those were measured on another, busier host. The profile is flat: no method has 2% at depth 1, where a write costs the gateway 0.6 ms and the leader 1.1 ms of CPU time.
+- **Depth 32 is 2.2 times from the same hops in C** (15,600 at the least), against a target of 1.5. Depth 1 is within 1.3 times of their 700–850. Those were measured on another, busier host; [on the same one both gaps are larger](volume-peers.md). The profile is flat: no method has 2% at depth 1, where a write costs the gateway 0.6 ms and the leader 1.1 ms of CPU time.
   Completing the commit and the reply on the thread that receives the acknowledgement was not built.
 - **Short reads are a fifth slower directly after a burst of writes,** while the idle volume is written back, and equal afterwards.
 - **Long requests at depth 1** now read and hash their groups in parallel, **with no gain shown** for `qemu-img`. In a trace of one read of 2 MiB, the disk and the hashes took 2.4 ms, and the transfer to the gateway 4 ms,

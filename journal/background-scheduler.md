@@ -84,3 +84,24 @@ and requests closed them when their lifetime ended. With idle connections closed
 
 One run was abandoned because a generator hung in its warm-up, before the drain. 39,615 virtual threads were runnable and none ran, while the main thread waited
 for a class loader's monitor. That suggests carriers pinned in class loading (Temurin 25.0.3). It was not reproduced, and a cold gateway may be exposed to it too.
+
+## The rules in 0.4.0
+
+Each storage node has one `BackgroundScheduler`, with a queue each for its disk's reads, its disk's writes, its uplink and its processors.
+The log, reads and small writes bypass it, and on Linux 6.12 or later their threads preempt those of background work. The JVM's optimizing compiler runs at nice 10.
+
+A queue raises its limit until delays recur, takes the throughput at that time for the capacity, and then stays about a tenth below it.
+The limit applies to what the kernel counts: the device's bytes and operations with writeback and discards, the interface's bytes, and the process's CPU time.
+Background work thus gets what clients leave, but always an eighth. A delay that persists at a lower rate, or that busy or stolen processors explain, is not taken for saturation.
+
+Disk work also has a limit for the whole namespace. The leader lowers it while its clients' commits take 1.25 times as long as without such work, plus 5 ms,
+but not below an eighth of the recent rate or 8 MiB/s; a piece that is sent counts an eighth. Latency that persists there is tolerated while it lasts, and tested again after minutes.
+
+| Order | Work |
+|---|---|
+| First | A checkpoint's flushes, which stop waiting when memory is short. Payloads of 16 MiB or more, as in an import. Payloads for a lagging follower |
+| Next | The checks and unlinks of small old copies, and the read-backs before them. In the namespace's limit the checks come last, since only moves take clients away |
+| Then | Moves, repair, the scrub, larger checks and unlinks, and early flushes of old copies. Small disk operations pass large ones, except those of a drain's last moves |
+
+Large fetch responses and passes over all refs of a repository wait for the processors, in slices. Opening a repository goes first.
+That limit follows the threads' time in the kernel's run queue, and does not apply without `/proc/thread-self/schedstat`.

@@ -91,3 +91,14 @@ its peers "absent" or relayed from the source. `PieceRelayTest` reproduces it wi
 where 30 were missing. A resumed receiver now says so in its requests. The relay then waits up to 5 s for its own restore, and asks its peers' files too: 30 pieces.
 A review found a fourth, by reading: if both followers are still recovering, the leader fetches the rest alone, and its complete replica then serves nobody. A recovering member now waits up to 3 s before it
 refuses a large copy. Still repeated: pieces of receivers that a leader change has left in different sessions. Volumes [were added later](bugs/resumed-volume-copy-resends-chunks.md).
+
+## The rules in 0.4.0
+
+- **Relaying.** A copy is divided into pieces, which travel on persistent streams to the node's usual port. A piece's hash selects the destination member that fetches it, and the others fetch it from that member. A relay that fails is bypassed for 10 s, and one that is late for 2 s, or up to 30 s if that recurs.
+- **Striping.** Any source member that holds a piece may send it. A slow one sends fewer, as does the leader while the others have capacity, and a late piece is requested from another. Packs under 8 MiB come from one member, the *primary*.
+- **Checking.** Every receiver verifies the source's checksums, and after a mismatch asks each sender in turn. Corruption aborts the move only if it recurs with every member as the primary, and no member can [repair](../docs/architecture.md#repair) it.
+- **Resuming.** A repeated restore keeps every chunk whose checksum matches. A repository loses at most two unfinished chunks of 16 MiB, and pieces beyond them only if the round trip needs over 48 MiB in flight.
+- **Batches.** A drain moves up to 64 resources of at most 448 KiB in lockstep. They share each call, log entry and sync, and keep their own guards. A source follower sends their whole snapshots, or after 0.5 s leaves the rest to another, and each receiver renames the replicas into place once they are durable. A move that fails a step continues alone. Small old copies share the calls of their deletion likewise.
+- **Finishing.** `Verify` needs a checked, fsynced replica on a majority. The other members get as long again (2 s to 5 minutes), unless they are known to be slow or have under half of the bytes. They then finish from their peers, and the old copy is kept until then. A member that is full by then aborts the move. A leader that is so far behind, or still restoring 10 s after the others, lets another member lead.
+
+Every new replica is read back from its device before the old copy is deleted, and by the scrub: volume data and packs from 512 KiB with direct I/O, other files after their eviction from the page cache.

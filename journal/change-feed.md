@@ -44,3 +44,7 @@ repositories were not run, and the cost to a push was not measured.
 
 With 3,001 repositories and nothing new, `repo export` took 2.7 s with the feed and 3.1 s with `--full` (load average 96), and 12.0 and 12.7 s (185).
 Listing and reading the local refs dominate. The gain is that storage nodes do not open each idle repository.
+
+## The cursor in 0.4.0
+
+A cursor holds a position and a history id for each namespace's log and for the directory's changes.

@@ -333,3 +333,14 @@ The last row is inconclusive. `ProposalQueue` stays, because it also holds the p
 
 Five alternating runs of `bench/volume-writes.sh` gave medians of 7,396 and 7,524 writes/s at depth 32 before and after `2a3738e1` and `3aae5c27`, and 662 and 647 at depth 1.
 Both differences are inside the ranges (6,964–7,703 and 603–754 before), so no gain is shown.
+
+## The rules in 0.4.0
+
+An entry is committed when a majority has synced it, so the followers suffice if the leader's disk is slow. Only the write to a volume's image waits for the leader's own sync. The leader sends
+it at once to the faster follower, and to the other after 40–60 ms, after 256 KiB, or once the commit is 3–8 ms late. Followers apply entries as rarely, unless a request waits for them. A follower appends an entry only when its payloads are on disk.
+
+The log is pipelined. Commands form an entry when the previous one has committed or is 2 ms old, with up to 16 entries or 8 MiB uncommitted.
+A follower syncs once for all requests that wait for it. A repository commits one batch at a time. A volume has up to 8 uncommitted, each of which names the one that it was decided on, and is rejected after any other.
+
+Reads use ReadIndex without leases: concurrent readers share one round in which a majority confirms the leader's term. A follower serves a [streamed read](../docs/request-path.md#streamed-reads) only at or above the version that such a round has confirmed.
+A read that waits for the leader to apply an entry repeats the round every 500 ms, and goes to the new leader once there is one.

@@ -58,3 +58,27 @@ been damaged since. The result equals damage just after the deletion, which repl
 It was the storage leader's time of the deletion, so one clock that was a week behind made the next sweep purge the resource.
 It is now the later of that and the directory's time of the `SetClosed` hint. The first version renewed the directory's time with
 every hint. The simulator, which repeats a deletion every second, then never purged; the time now changes only with `closed`.
+
+## The rules in 0.4.0
+
+1. **`Quarantine`.** Its retention has passed by both the coordinator's and the leader's clock and in the leader's [running time](../docs/operations-drain.md#sweeps),
+   and the current copy has its configured number of replicas. A repair or a recovery can still use the copy.
+2. **Reports.** Each member moves its replica to `quarantine/` and recomputes the digest from the files and the changes that it still has in memory, after comparing what those would replace. It skips a volume's blocks
+   if nothing has written its files since the member's last full check (a scrub, a read-back, or the check of an idle volume that follows an import or a start),
+   no process had them open or mapped for writing then or now, and the file system is ext4, XFS or Btrfs.
+   Otherwise it takes the blocks that it has sent from the page cache, where a move leaves them if the retention is at most a minute. A member that has missed
+   writes first checks its files at the version that it has, so that catching up cannot hide a modification. A member that never held the copy reports no difference;
+   files without a readable state are one, unless the member was itself creating or restoring them.
+   A file that another program has added is a difference too, unless it only repeats or indexes stored objects, as after `git gc`. So are an edited `config`,
+   and refs that differ from those of the other members.
+3. **`Reclaim`** needs every member's report. If one differs from the sealed digest, every replica is kept and the move is DIVERGED.
+   Each of the configured replicas of the current copy is then read back from its device and verified in full, and the leader proposes the entry as soon as that ends.
+   A repository's packs carry the result of the walk that validated their links, which the scrub withdraws if it finds damage. The objects are walked again
+   only if a result, a pack that it depends on or a ref's tip is missing. A purged resource needs no current copy.
+4. **Unlink.** Each member compares every file's inode, size and change time with those before its report (on tmpfs and overlays also its content), and rereads the files
+   after a difference or a restart. It keeps a modified replica, and the move is DIVERGED. It waits while any process has one of the files
+   open or mapped for writing, and logs which. A file that appears during the unlink, or a second directory of the replica, is kept in `ID-EPOCH.saved-RANDOM`, which every sweep reports.
+
+A member that keeps a replica in step 4 logs `KeepReplica`, so the move is DIVERGED even if that member is then removed. A member that is removed before step 4 keeps its files unchecked.
+A member whose check makes no progress for 15 s gives no report, which keeps that copy and delays no other for longer.
+If a member leaves between a `Resolve` and the end of its move, the move stays DIVERGED until `move resolve --discard`.

@@ -108,3 +108,23 @@ It ran with 400,000 resources, all processes on 6 cores of a shared host, in thr
 
 A request that has waited 250 ms gets an empty page. A refusal would be retried inside the client for 5 s, during which the gateway follows no revocation.
 At that rate, 64 gateways would need 20–45 minutes for 22 million routes (extrapolated), and serve by lookup meanwhile. A cluster of 100 namespaces with that many resources has not been run.
+
+## The rules in 0.4.0
+
+```
+RESERVED ─CommitCreate→ LIVE ─current copy purged→ PURGED ─last copy deleted→ RELEASED
+RESERVED ─AbortCreate→ RELEASED
+```
+
+A resource's record lists each copy from the allocation of its epoch until every member has unlinked it. The
+[name](../docs/limits.md#names) is released when that list is empty. A rename reserves the new name, writes it to the current copy like a push, and then
+releases the old one, unless an old copy records it: then only its former owner can take it until that copy is deleted. Any gateway finishes an interrupted rename.
+
+A delayed duplicate of a command has no effect: the caller chooses the ids, states only advance, and the outcome of
+any other command is stored under its request id.
+
+A namespace receives new copies in proportion to:
+
+```
+usable bytes of the fullest member / (1 + writes per second / (100 + mean writes per second))
+```

@@ -32,3 +32,18 @@ After such a refusal the gateway now sends attempts without a body and without a
 Storage invites these probes, so an older node gets none, and neither does a refused trim, which needs less space.
 
 In that run the source was empty after 9.3 s, but its volumes' writes waited up to 7.5 s, against a target of 5. The busy volume of 128 MiB started after 0.7 s and took 6.6 s, beside 20 other moves.
+
+## The rules in 0.4.0
+
+| Free space of a member | Behavior |
+|---|---|
+| Below twice `storage.reservedSpace` | It keeps at most a quarter of the reserve as log for a lagging member |
+| Below `storage.reservedSpace` | It refuses inbound moves and hands over leadership. If a majority lacks space, writes are refused; reads, deletions, trims and outbound moves continue |
+| Below half of that, 256 MiB at most | It accepts no entry with content, and lags until space returns. While a majority is full, it accepts those that leave the next level, or 1 MiB if the others cannot commit them |
+| Below a quarter of that | Its replica writes and checkpoints wait, and reads and moves get unflushed pushes and volume writes from memory. As the leader it also refuses trims. A volume's old copy is still flushed if that leaves 1 MiB |
+| None | Its log waits, and resumes when space returns |
+
+For the reserve, an unflushed repository counts as 40 KiB if it is new and 16 KiB otherwise, plus its pushes, and a volume as the holes that its writes in memory will fill. A checkpoint starts once that takes half of the space above the reserve.
+Before its proposal, a write reserves twice its size, for the log and the replica, from the leader and the followers that a majority needs. Once such writes would use a quarter of the reserve, further ones are retried.
+Free inodes have the reserve's levels too, with one inode reserved per 16 KiB. A push that fits on no majority is refused without a replay,
+and its files are deleted. A pack merge that might use the reserve is postponed.

@@ -56,3 +56,19 @@ At full size, `fa236498` (15% stolen time) began its first move after 1 s, switc
 - A handover of the source's leadership repeats the checks in progress. One run of eight volumes therefore read each twice.
 - On 3,000 IOPS with a cold cache, two runs began their first move after 20 and 97 s. The start lists every size unless the destinations have space for the source's whole disk; whether that was the cause is not established.
 - A leader that has restarted knows a size only by opening the replica, so the listing reads every cold copy, in the background.
+
+## The rules in 0.4.0
+
+A coordinator that has not reached a working namespace for about 25 s leaves its work to those that reach it.
+
+- **Plans.** `drain start NS...` closes all of its namespaces or none. It runs them in order, one for each available destination, more while the sources are the limit, and 16 at most. `--max-bandwidth` is divided among them; `--concurrency` applies to each.
+- **Window.** With `--window`, moves start only between those UTC times, by the coordinator's clock. Moves that have started finish.
+- **Space.** A drain is refused unless it fits beside what other drains and moves have yet to copy, and each of its moves reserves its size. The dry run's time is scaled by the speed of the latest unlimited drains.
+- **Order.** Busy resources go first, by requests per byte; those whose writes a full source holds start at once. Others go largest first, beside the small ones, which leave in runs of up to 64. Up to four moves that may end last get priority, and others avoid their hosts.
+- **Concurrency.** It starts with three moves, or one for every four destinations, reaches 24 within 3 s, and adds more while the moves barely slow down: up to `--concurrency` (2,048), and 256 per destination. Large moves are added until the source is busy.
+- **Speed.** It uses the disk and network capacity that [clients leave](../docs/architecture.md#background-work). `--max-bandwidth` is a
+  ceiling on the bytes per second read from all source members together.
+- **Destinations** follow [placement](../docs/directory.md#placement), restricted by `--to`. One that is slow, has a slow member or is busy gets fewer, and one of an earlier release is the last resort. A move that would end the drain twice as late as its repetition elsewhere is aborted, which counts as no attempt.
+
+A copy has fallen behind if the source grows by more than is copied for 10 s, or a pass fails to halve the remainder.
+After 5 s of such passes, each one limits the resource's writers to half the copy rate or half their previous limit, down to 64 KiB/s.

@@ -66,7 +66,7 @@ All nodes share a virtual machine with 32 cores and one disk, in part beside oth
 | 16 clones of git/git: `bench clones`, three runs | 2× as fast as git with bitmaps | **Missed:** 1.1–1.3×, and 0.4× for the first clones after a start. Measured without the gateway's spool, which [makes clones slower](bugs/clone-not-resumed.md) |
 | Push capacity: `bench push`, three runs alternating with 0.1.0 | 8,000/s at p99 ≤ 50 ms; 2 ms of CPU each | **Missed:** p99 54–70 ms; 2.0–2.1 ms. 0.1.0: 36–82 ms; 1.8–2.0 ms. At 4,000/s, the median CPU time is **a quarter higher than 0.1.0's** |
 
-[Memory](../docs/memory.md#measurements) has the figures for neighbours of large requests.
+[Another entry](neighbour-latency.md#the-figures-of-version-020) has the figures for neighbours of large requests.
 
 ## Full size
 

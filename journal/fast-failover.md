@@ -118,3 +118,13 @@ A longer timeout was rejected, because it would add its length to every real fai
   A restart on separate machines was not repeated, so the catch-up of a cold process is still a candidate.
 - A node's timeout starts at 1 s, and reaches its minimum after about 13 s. A pause of under 2 s raises it again.
 - Streams that have begun, such as a clone or a transfer, still notice a silent node after 2 s. Ending them at an election would restart them after each of the pauses above, and a restarted clone can fail.
+
+## The rules in 0.4.0
+
+Each storage member syncs and reads a probe file every 2 s (5 s when idle). If that, or one read of a pack or volume, takes four times `log.leaderTimeout`,
+it refuses every call, and so counts as down. It does so only while the others are a healthy majority, and until the disk answers.
+While its syncs return, it still follows the log. If applying one entry takes 8 s, it appends beyond its limit of 512 MiB of unapplied entries,
+while its free space exceeds their size plus twice `storage.reservedSpace`. The timeout for reads doubles after each isolation by a read, until an hour passes without a stall.
+
+A follower pings a quiet leader on a thread and a connection that never wait for a disk. It waits longer after a late answer, a pause of its own, or its start.
+A gateway or node whose calls stall asks the members who leads, and repeats the calls at a new leader. Both need feature level 4.

@@ -55,3 +55,20 @@ process used 0.55–0.63 ms of CPU per push over four 5 s intervals. It has not 
 used up to a fifth of the 1 s margin, and more when the check ran late. A thread now sleeps until the expiry itself. The gain was not measured.
 Expiry at 17 s was rejected, because the schedules assert that an abandoned pause lasts at least 19 s. If `Resume` and the held write need
 over 0.8 s together, a push that was held from the start of the pause is still refused with a retry.
+
+## The rules in 0.4.0
+
+- The gateway replays a held request under the same request id. A copy keeps receipts of recent writes, which move with it.
+  A request names a version from before its first attempt, and is refused if a later receipt was evicted. So it applies at most once.
+  A gateway that has seen no version of the resource for 30 s asks for one first.
+
+| Event | Behavior |
+|---|---|
+| The leader is overloaded | The gateway halves its requests in flight, then raises them gradually |
+| The namespace does not answer | All requests queue; one is sent every 20 ms |
+| The copy has moved | The request is replayed at the new namespace |
+| The copy is paused or under repair, or the disk is full | The request is retried within 100 ms; on a full disk without its body, until there is space |
+| `gateway.holdTimeout` ends | The request is refused |
+
+Storage starts no commit within 0.5 s of the gateway's deadline. While it validates a write or waits for memory, it reports progress, which extends that deadline.
+An API request that creates or changes one resource has one hold for all of its calls; a call that begins at its end still gets 1 s. A name that the gateway has not cached adds up to 5 s.

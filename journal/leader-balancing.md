@@ -48,3 +48,7 @@ Each interrupts the namespace's moves, and costs a host that has not led it [abo
 | A difference of two must last six stability periods (chosen) | Larger differences, slow leaders and the hosts of the draining namespace do not wait |
 
 The gain in latency was not measured.
+
+## The rules in 0.4.0
+
+A coordinator evens out the number of namespace leaders per host, which is the host part of a member's address. A host with a

@@ -71,3 +71,11 @@ A cluster was written by 0.1.0 and stopped, one namespace was erased, and the ne
 LOST although no incarnation had been recorded. `declare-lost` recovered one repository from its old copy, 21 s old, and
 freed the other name. In the same run, 3 files of a drained and swept namespace still held a pushed ref name before
 `namespace remove`, and none after it.
+
+## The rules in 0.4.0
+
+After `DeclareLost`, the surviving end decides each open move. An unsealed source records `Abort`. A verified destination records
+`Recover`, which activates it without a `Seal`; any other records `Discard`. An old copy is recovered by a move under a new epoch.
+
+A member's bulk copy can be ahead of the verified version, and would skip the next writes. So `Recover` waits until every member reports
+the record's version. If a replica is ahead, the others copy it one at a time, and `FastForward` then raises the record to it.

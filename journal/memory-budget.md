@@ -65,3 +65,27 @@ It did not reach the target: two runs beside other work (load 14–16) gave 746 
 
 The first push to an idle repository of 500,000 refs waits while its refs are loaded and hashed: about 1 s with twelve
 opening at once. Pushes to the forty took up to 2.9 s at the start of the drain.
+
+## The rules in 0.4.0
+
+The largest pool, `work`, validates pushes and enumerates fetches
+in up to 54% of the heap. At a pool's limit, caches evict, git request bodies go to disk, large API bodies and pages get 503,
+HTTP and SSH connections that are not authenticated are closed, SSH commands and NBD connections are refused, and other work waits.
+Lasting `mover_memory_waiters` call for a larger heap.
+
+A request reserves all that it needs at once, and is refused if that exceeds 7/8 of the maximum. A namespace, a resource and a connection each hold
+at most three quarters of what their siblings leave, and take turns, so a backlog delays only its owner. These shares shrink as other pools take memory.
+The NBD writes of a namespace together hold at most three quarters of its share, so that a full namespace has memory for reads.
+An NBD write whose upload takes over 2 s while others wait continues in the gateway's [spool](../docs/request-path.md#resumed-reads), or in memory if its volume's share of that, or three quarters of the disk's free space, is used.
+The HTTP requests of one token get 503, or are cut if their response has begun, once their connections hold 7/8 of what other tokens leave. A pack or ref listing above 16 KiB counts as 256 KiB until its client has read it; those of one repository have the same share, and all together leave space for other requests. New connections always have 2% of the heap.
+
+| Operation | `work` memory |
+|---|---|
+| Validating a push | 80 bytes per object, 112 more per delta, and three times the largest tree or delta result |
+| Deciding or applying 256 KiB of ref updates or more | 270 bytes per ref and four times its name, and as much again for garbage if that fits. The change is flushed at once |
+| Enumerating a fetch | 24 bytes per object that the [reachability index](reachability-index.md) in `cache` covers; otherwise 48, and 200 more per commit. Equal concurrent fetches share one enumeration |
+| Sending a pack | None. It takes 512 KiB of `responses`. While that pool is below a fifth, it adds 8 bytes per object for offset deltas, and 2 MiB to hash a large pack on a second thread |
+| Sending a delta whose base the pack omits | Three times an object above 1 MiB, only while it is decoded. The client then holds one copy in `response_objects`, or slices of at most 4 MiB once that pool is half full |
+
+A fetch's request takes about 100 bytes of `fetch_requests` for each want or have beyond its first 16 KiB, and a long ref listing 256 KiB, until the response ends. If that is unavailable, the gateway repeats the request.
+A fetch receives keepalives while it waits, for as long as its client stays connected.

@@ -74,3 +74,13 @@ wake-ups, and most of the rest is Jetty's parser and state machine. The standard
 
 Held requests find a new leader by retrying, at most 100 ms apart. With a drain saturating 8 cores, a leader's SIGKILL stalled writes
 for 1.9–3.4 s in three runs. In the one whose logs were read, the election took 0.26 s, and the other namespace's p99 was 1.8 s too.
+
+## The bounds in 0.4.0
+
+| Requests | Bound | For one repository |
+|---|---|---|
+| Multiplexed pushes, their advertisements, and other reads, from one gateway to one namespace | 256 each | 64 |
+| Streamed pushes, and streamed reads, that await a namespace's response | 64 each | 32 |
+| Multiplexed writes on a storage node | 512 running; 8,192 queued | 64; a quarter |
+| Validations of pushes of 4 MiB or more on a storage node | One per two cores for each size class (below 64 MiB, 1 GiB, 16 GiB), in the order of arrival. Git receives keepalives meanwhile | The same |
+| Multiplexed reads on a storage node | Two per core running; 4,096 queued | Half; a quarter |

@@ -77,3 +77,20 @@ Then all loads, in the order of the rows. The drain now also moves the repositor
 
 The slowest pushes of a drain are in its first seconds. In both traced drains they spanned a cutover, whose commits took 25–65 ms each on saturated
 cores. A large push still writes its payload, its state record and `packed-refs` without the scheduler, and deciding and applying it is not metered.
+
+## The figures of version 0.2.0
+
+These are three runs of version 0.2.0, with the whole cluster on 14 cores of a 32-core AMD EPYC virtual machine. Other work shared its cores and its one disk (load average 12–113).
+
+| Load | Time, s | Push p99, ms | Write p99, ms |
+|---|---|---|---|
+| None | | 17, 10, 37 | 15, 11, 46 |
+| 200 clones of 300,000 objects | 10–18 | 42, 26, 65 | 45, 27, 44 |
+| A push of 300,000 objects beside 100 stalled clones | 9–11 | 99, 168, 70 | 72, 168, 105 |
+| A blob of 4 GiB | 46–51 | 89, 12, 43 | 76, 10, 39 |
+| 32 pushes of 200,000 refs | 21–32 | 188, 106, 186 | 192, 93, 157 |
+| 80 listings of 500,000 refs | 12–14 | 48, 43, 146 | 48, 39, 124 |
+| A drain of forty such repositories under pushes | 27–44 | 192, 208, 136 | 222, 120, 105 |
+
+The slowest request took 408 ms, in the drain, which also moves the neighbour. Other processes that saturate the disk are outside this isolation:
+one such drain gave a p99 of 2.4 s.

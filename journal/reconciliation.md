@@ -114,3 +114,30 @@ The released interface keeps `repo restore`, and the manual still calls the impo
 - A copy that 0.3.0 left unlisted wins at the directory's next recovery, if its epoch is higher. The other is kept as DIVERGED.
 - A destination that loses its own `Activate` is still unavailable until its old copy is imported.
 - The time of a pass in a large cluster was not measured. It reads what `directory rebuild` reads, and writes only the differences.
+
+## The rules in 0.4.0
+
+| Group | Steps |
+|---|---|
+| Directory | Raises the [epoch floor](../docs/directory.md#rebuild), reads every namespace, and lists the copies that it lacks, as `directory rebuild` does. It sends `Supersede` to each earlier copy, and `Discard` to a STAGING one that its source has not pinned |
+| Namespace | Asks the directory, once that has read every namespace. `Supersede` retires a copy that has a later one. The source of an open move refuses clients and `Seal` until the destination has answered `Discard`: the move is then aborted, unless that copy was activated |
+
+`Supersede` deletes nothing. A copy whose `Seal` was lost gets a digest that no replica matches, so the sweep keeps it as DIVERGED.
+A request from before a recovery is rejected after it: `Create` and the report of a purge carry the namespace's history number, and `Purge` the directory's epoch floor.
+
+| If the group lost | Result | Action |
+|---|---|---|
+| Pushes, block writes, attaches | They are undone, and a fenced attachment may work again until the next attach | Tell the owners. Attach each volume again and check its file system |
+| A move's [`Seal`](../docs/protocol.md#a-move) | The source is sealed again before it serves, and the sweep marks the move DIVERGED. The source of any open move serves nothing until the destination answers or is declared lost | [Resolve it](../docs/runbook.md#resolve-a-divergence) |
+| Anything, while the namespace is the source of an open move | Unless its destination was activated, the move is aborted and that destination discarded. So is a move that starts before the namespace serves again | Start the move again; a drain does so itself |
+| A whole move that has completed | The source is sealed again. One sweep lists its copy under a new move, and a later one marks that DIVERGED | [Resolve it](../docs/runbook.md#resolve-a-divergence) |
+| A move's `Activate`, or a create | The resource is unavailable; an old copy is kept | `repo import` the old replica's path, or `volume import` its `data` file, under a new name |
+| The directory's record of a move | The resource is listed at its latest copy. An open move continues under a new id, and is held if it began so and no backup has its release | `move list --state HELD` |
+| The directory's record of a create | The resource is listed as `recovered/NAME`, and `NAME` is free | Rename it back |
+| A `namespace remove` or `declare-lost` | The backups restore it. If the directory still lists copies there, or no backup has it yet, the namespace is listed again | [Declare it lost](../docs/runbook.md#a-namespace-is-lost) |
+| The log entries for files that it had just copied from another member | Those resources keep the copied writes, and accept new ones once the leader has checked their replicas | Attach each volume again |
+| The rest of a replica that it was copying from another member | The replica returns to its previous version. If there was none, or no space to keep it, the resource is unavailable; the node's log names it, and `audit` does not | Restore an unavailable resource from a backup. A volume's `data` file mixes two versions: `volume import` it under a new name and check its file system |
+| A delete or close | The resource works again, unless it was purged; `sweep run` corrects the listing | Repeat the command |
+| A restore or reopen | The resource is closed, but listed as open. The sweep reports it, and does not purge it | Repeat the command, or delete or close it again |
+| A rename | Both names answer 404, unless the namespace lost the repository's first rename | `sweep run` gives the repository the name that its copy records. It keeps the directory's after a lost first rename, or if another has taken that name |
+| A token revocation | A running gateway that knows of it restores it. If none does, the token works again | Revoke it again |

@@ -49,3 +49,25 @@ Each rule was removed in turn from the real code:
 
 With one member down, a restart of a second stops the group until the first returns or an operator forces recovery.
 With all members up, the barrier costs one round trip and one fsync.
+
+## The rules in 0.4.0
+
+A rolled-back disk looks like a normal restart. So **every** restarted member is RECOVERING until all other voters have answered it.
+It then adopts their highest term, and supports no candidate whose log is behind theirs.
+That includes a voter that the others' disks have forgotten, if it contacts one of them before they start.
+
+| Damage to one member | Result |
+|---|---|
+| Rolled-back or empty data directory; damage in the newest log segment | It catches up by itself |
+| Any damage to the log of a group's only voter | It refuses to start, since no other member has the entries |
+| A log that ends below the checkpoint | It catches up by itself, and no log that ends below that checkpoint is elected. If no voter's log reaches it, the others copy the checkpoint |
+| Committed entries that a forced recovery gave up without it | It halts. Move the data directory away, keep it, and restart |
+| Damaged or missing tombstones | It copies them from a ready member, and applies no entry that needs them meanwhile. A group's only member halts |
+| Damage in an older segment; a missing log or checkpoint | It refuses to start. Move the data directory away and restart |
+
+A member with an empty disk asks its `peers`, the members that the directory records (for the directory itself, `directoryAddresses`) and every node
+that contacts it. It forms a new group only if those members, or without a record its peers, are all empty, and a storage node only once the directory has answered.
+It does not revive the group from before a [rebuild](../docs/runbook.md#two-members-are-permanently-lost), provided that a node that answers knows of the rebuild.
+
+A witness never stops a running member. A starting one waits 1.5 s for them if another voter runs. Otherwise a storage node waits up to 30 s for a majority of the directory's members, and
+a directory member up to 5 s. A rollback goes undetected if no witness that answers in that time has seen the lost entries.

@@ -87,3 +87,15 @@ only while a restore received bytes, and this one received none.
 The first fix compared `isUsable` before and after the restore, and never fired: the fault stays DAMAGED until the next open. The repairer
 now opens the replica after every failed repair, and hands over if that fails. A test that waits for the deletion before it writes failed without this, with the same error.
 The target must report no repair of its own, because two members with different faulty replicas would otherwise hand over to each other every second.
+
+## The rules in 0.4.0
+
+A change that cannot be applied faults only its replica, and pins the log until that is repaired. A failed fsync halts the node, except in the sync at its start, of `witness` and of a queued audit event.
+A leader that lacks a replica, during a repair or after a move that switched without it, lets a member without faults lead: after 2 s, or within 0.5 s of a client's request. If each member lacks another requested replica, they take turns of 2 s.
+A repair of corruption waits until the leader confirms that the copy is not sealed, because an old copy is repaired only of damage that preceded `Seal`.
+Only a check of all bytes and links clears a fault. Damaged tombstones are repaired from another member, whether the scrub, a lookup or a start finds them.
+
+A replica with a changed ref, or with files but no readable state, is first saved beside itself as `ID-EPOCH.saved-RANDOM`. Every sweep reports
+that directory as unexplained, and none deletes it. The repair of a volume saves the unexpected chunks that it overwrites in `saved/`, and the scrub an edited `config`
+that it rewrites. If what a volume's repair must save exceeds 1 MiB and does not fit above the reserve, it writes nothing and logs the size. Free that space, or move the replica's directory to another file system.
+An old copy that cannot be read, or that no member can repair, is DIVERGED.

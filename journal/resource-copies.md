@@ -83,3 +83,14 @@ Three replicas at the rate of the last row would take about 2 s (extrapolated). 
 At a load of 110, one run copied a repository of 503 MiB four times in 11.1 s, against 5.4 s for four local clones with one replica.
 
 Not measured: a quiet host, separate machines, one large volume, and twenty copies in turn. A copy within a namespace still crosses the network; neither a local read nor a reflink was built.
+
+## The protocol in 0.4.0
+
+The code calls the new resource a *fork*. The source's log takes no part.
+
+1. A gateway reserves the name, and `StageFork` creates a STAGING copy. A coordinator drives the rest.
+2. The source's leader confirms its version by ReadIndex. Each destination member runs a move's bulk copy, and reaches that version or a later one.
+3. If their versions differ, `Restage` records the highest, and the others copy that member's replica.
+4. `FinishFork` activates the copy at the *fork point*: the version, digest and size of a majority. `CommitCreate` lists the resource, and records the point for a namespace that loses the entry.
+
+A member that was left out may hold a later version of the source. It compares its replica with the fork point before its first use, and copies it again unless they match.

@@ -75,3 +75,15 @@ The conditions are [those of the index](reachability-index.md#measurements). Cli
 
 A clone of 320 MB first cost the gateway 2.3 s of CPU time, mostly in thread switches: it wrote and read its spool file 64 KiB at a time, on another thread. Batches of 960 KiB left 0.9 to 1.1 s.
 Hashing the pack on a second thread then took the 16 clones from 1.5 to between 1.7 and 2.2 times git's speed.
+
+## The rules in 0.4.0
+
+The leader admits each streamed read and names a version. The first of these then supplies a response that is at least as new:
+
+| Origin | Condition |
+|---|---|
+| The gateway's cache | An equal request to the same copy, with the same visible refs, is in progress or was answered. A ref listing needs the same version. A pack outlasts pushes that change no tag and no policy |
+| The leader | It serves no other read |
+| The member with the fewest reads | A follower must have that version and respond within 300 ms. Otherwise the leader serves the read, and the gateway avoids that follower for 5 s |
+
+A response stays cached for 10 s, or for 5 minutes after a repeated use. The cache has 12% of the heap for responses of up to 16 MiB, and a quarter of `gateway.maxSpoolSize`; it yields both to requests in progress.

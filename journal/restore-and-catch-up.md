@@ -33,3 +33,12 @@ A start must also recover those in the data of 0.3.0. `restored/` is not an unfi
 - **Sharing the primitive gave a STAGING replica two writers.** A repair chose its source, waited behind a second bulk copy, and then restored an older version than the one just reported for `Verify`. A volume was activated with no complete replica; only the sweep's check of the destination kept the old copy. A restore now rechecks need and version while it holds the replica, and repair can use the old copy.
 - **Refusing to serve snapshots until ready deadlocked.** A restarted leader whose two followers were both behind its log needed one of them to become ready, and they needed its snapshots.
 - **Free space was cached for 200 ms and used for final decisions.** One run aborted a move just after space was freed; another took a disk that had just filled for a transient failure. Both decisions now measure.
+
+## The rules in 0.4.0
+
+A volume is restored in place. Until that ends, an undo log keeps the replaced chunks, so the member can return to its previous version if the others are lost.
+The log is discarded once it exceeds the free space. After a rebuild or a forced recovery, the leader advances the record of each replica that was restored to a version beyond its log.
+A follower sends such a replica to no one, and copies it again before the resource's next write or a state transfer.
+
+A move's data does not travel in the log, so the leader holds `Verify` entries back during a promotion or removal, and then refuses those that name the removed member.
+Inbound moves therefore wait while the new member fetches the last copies, but not for one whose repair has failed.

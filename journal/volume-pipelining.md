@@ -74,3 +74,9 @@ What stands in the way:
 - **Short reads are a fifth slower directly after a burst of writes,** while the idle volume is written back, and equal afterwards.
 - **Long requests at depth 1** now read and hash their groups in parallel, **with no gain shown** for `qemu-img`. In a trace of one read of 2 MiB, the disk and the hashes took 2.4 ms, and the transfer to the gateway 4 ms,
   before the first byte left for the client. The gateway receives a whole reply first, so that it can repeat a read whose node fails.
+
+## Sessions in 0.4.0
+
+A gateway opens a new session when the client arrives from another gateway, and before any I/O that follows a write with an unknown outcome.
+Writes of earlier sessions then fail. The unknown write is sent again until its hold timeout. For that to be safe, a write waits for the overlapping ones in flight; a trim of whole chunks does not wait for another.
+A handshake opens no session if its client has closed the connection, or has been unreachable for 4 s.

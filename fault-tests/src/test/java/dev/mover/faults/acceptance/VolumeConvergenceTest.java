@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Stopwatch;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.RateLimiter;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.mover.faults.fixture.BackgroundClient;
 import dev.mover.volume.nbd.NbdClient;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +30,22 @@ class VolumeConvergenceTest extends ConvergenceTestBase {
    * At the longest delay, two connections still write 2 MiB/s.
    */
   @ParameterizedTest
-  @CsvSource({"2, 8,", "2, 1, 8", "16, 8, 0"})
+  @CsvSource({"2, 4,", "2, 1, 8", "16, 8, 0"})
   void aVolumeFinishesMoving(int connectionCount, int bandwidthMib, @Nullable Integer raisedMib)
       throws IOException {
+    assertThat(moveVolumeUnderWrites(connectionCount, bandwidthMib, raisedMib)).isNotEmpty();
+  }
+
+  /** This move ends a second after its writers are limited, which its status may never show. */
+  @Test
+  void aVolumeFinishesMovingDuringTheFirstDelayedWrite() throws IOException {
+    moveVolumeUnderWrites(2, 8, null);
+  }
+
+  /** Checks the volume's content, and returns the writer limits that the move's status showed. */
+  @CanIgnoreReturnValue
+  private Set<Long> moveVolumeUnderWrites(
+      int connectionCount, int bandwidthMib, @Nullable Integer raisedMib) throws IOException {
     String name = "convergence/volume-" + connectionCount + "-" + bandwidthMib;
     URI uri = URI.create(createVolume(name).nbdUri());
     int regionBytes = 4 * MIB;
@@ -48,14 +63,15 @@ class VolumeConvergenceTest extends ConvergenceTestBase {
             });
       }
 
-      assertThat(moveUnderWrites(name, bandwidthMib * MIB, toBytesPerSecond(raisedMib), writers))
-          .isNotEmpty();
+      Set<Long> writerLimits =
+          moveUnderWrites(name, bandwidthMib * MIB, toBytesPerSecond(raisedMib), writers);
 
       NbdClient reader = closer.register(NbdClient.connect(uri));
       for (Map.Entry<Long, byte[]> region : expectedRegions.entrySet()) {
         assertThat(Arrays.mismatch(reader.read(region.getKey(), regionBytes), region.getValue()))
             .isNegative();
       }
+      return writerLimits;
     }
   }
 

@@ -10,4 +10,4 @@ A renewal is refused with `is not temporary`; a running export continues, and de
 **Why it stays.** Keeping the snapshot is the safe error. A fix needs a flag in the copy's specification, which moves with it and which its own copies must not inherit.
 The name is no evidence: a user's volume can end in `.export-ID` too.
 
-**Test.** `LostLeaseTest.temporarySnapshotKeepsItsLease` is expected to fail.
+**Test.** `LostLeaseTest.snapshotKeepsItsLeaseInARebuild` is expected to fail.

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SettingsTest {
   @Test
@@ -26,6 +27,14 @@ final class SettingsTest {
     assertThatThrownBy(() -> Settings.DEFAULTS.with("move.maxPause", "21s"))
         .hasMessageContaining("move.maxPause")
         .hasMessageContaining("20s");
+  }
+
+  /** A volume export renews its snapshot's lease every 5 s. */
+  @Test
+  @ExpectedToFail(value = "short-lease-fails-export", withExceptions = AssertionError.class)
+  void leaseBelowTheRenewalIntervalIsRefused() {
+    assertThatThrownBy(() -> Settings.DEFAULTS.with("sweep.temporaryLease", "3s"))
+        .hasMessageContaining("sweep.temporaryLease");
   }
 
   @Test

@@ -33,6 +33,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class CheckpointStoreTest {
   @TempDir Path directory;
@@ -205,6 +206,17 @@ final class CheckpointStoreTest {
         .extracting(CopyCheckpoint::getRecord)
         .containsExactly(quarantined);
     assertThat(store.getTombstones().findTombstone(putBack.getId())).contains(putBack);
+  }
+
+  /** The file has the name that {@code DurableFiles.replace} gives it. */
+  @Test
+  @ExpectedToFail(value = "crash-leaves-checkpoint-file", withExceptions = AssertionError.class)
+  void startDeletesTheTemporaryFileOfAnInterruptedCheckpoint() throws IOException {
+    Path temporaryFile = Files.createTempFile(directory, ".checkpoint", ".tmp");
+
+    var _ = openStore(directory);
+
+    assertThat(temporaryFile).doesNotExist();
   }
 
   private static CheckpointStore openStore(Path dataDirectory) throws IOException {

@@ -73,6 +73,19 @@ Each ran once on real processes. None lost a write or served a wrong one.
 | Reconciliation | A forced namespace without its seals and without the directory; an interrupted recovery and rebuild of the directory, with 1,300 resources |
 | Temporary snapshots | Expiry beside a rename, name reuse, copies, a held move, a rebuild and a rollback |
 
+Another model, which also wrote none of the product, ran these once at `10416a36`. None lost a write or served a wrong one.
+
+| Subject | Cases |
+|---|---|
+| The restore transaction, in groups of one member | SIGKILL or power loss at a chosen system call, by `strace`: 24 in a repair from the old copy, 8 in a drain's batch and 6 in single moves; ENOSPC at 4 renames |
+| A streamed checkpoint, on one member | 6 kills, power losses and full disks while its temporary file existed. 3,235 pushes applied once, and the feed missed none |
+| `--erase-lfs` | 2,135 uploads and about 50 erasures across two leader kills, an erased disk, a power loss of all members and a held move |
+| `move resolve --save` after a prune | 9 kinds of foreign refs and objects. Another pruned commit stayed erased |
+| `declare-lost`, `--lost-namespace` | 20 resources each, with earlier and held moves; the gateway and the coordinator killed during one declaration |
+| Cached old volumes | 10 edits by `fallocate`, `copy_file_range`, direct I/O and a rename, with the modification time restored |
+| A full spool | 27 clones, with the spool filled at 5 offsets, without inodes, with ENOSPC, and before and after a leader's kill |
+| Leases | A running, a stopped and a diverged snapshot. [An outage](bugs/outage-expires-snapshot-lease.md) and [a short lease](bugs/short-lease-fails-export.md) failed a running export |
+
 ## Finds
 
 | Find | State |

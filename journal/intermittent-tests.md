@@ -51,3 +51,11 @@ Without the added wait, the new test passed in its one run.
 **That second failure was the test's.** A volume checks the space again before each batch of its write-back, which follows `storage.flush`. If the periodic measurement falls between the fill and the release,
 the batch is refused before it writes: the changes stay in memory, the replica has no fault, and nothing is logged. `volumeStaysIntactIfTheMemberMeasuresTheFullDiskBeforeItWrites` forces that order.
 The first test now blocks a volume after that check, so that its write always meets ENOSPC. Its assertions are unchanged.
+
+## A writer limit fell between two updates of the status
+
+`VolumeConvergenceTest` failed once in a full test run, because the status of its move at 8 MiB/s never showed a writer limit. The first guess was that the loaded host had made the writers slower than the copy.
+A trace of five runs showed otherwise: the limit starts after about 13 s, and the move ends during the first delayed write, which takes 1.1 s. The failed run had the same times, 14.4 s and 1.14 s.
+The status is updated once a second, and showed the limit for only 0.6–0.7 s in three of the five.
+
+That workload keeps its other assertions, but no longer proves that a limit engaged. A new case at 4 MiB/s asserts the status, which showed the limit in 13 to 78 polls in five runs.

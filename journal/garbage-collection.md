@@ -94,5 +94,14 @@ Under pushes to the same repository from 8 clients, with heaps of 1 GiB, no push
 
 ### The history that grew to 2.6 times git's size
 
-`bench/repack.py` now pushes that history: 50,000 thin pushes to 5,000 files, one in twenty forced. In one run of `976d6da5` on the shared host, the replica had 197.0 MB, and `git repack -adf` wrote 90.7 MB.
-`repo gc` left 89.6 MB, **0.99 times git's** against a target of 1.2, and a prune 83.2 MB. Until an operator runs it, the replica has 2.2 times git's size.
+`bench/repack.py` now pushes that history: 50,000 thin pushes to 5,000 files, one in twenty forced. Three runs of `10416a36` on the shared host, in tmpfs, at load averages of 20 to 160:
+
+| | Size | Time | CPU time |
+|---|---|---|---|
+| The replica before | 192, 173, 197 MB | | |
+| `git repack -adf` | 90.1, 89.8, 90.5 MB | 22, 17, 34 s | 49, 49, 46 s |
+| `repo gc --wait` | 89.6 MB each time | 31, 29, 57 s | 89, 86, 91 s on the leader, and 4 s on each follower |
+| Then `--prune 0s` | 83.2 MB each time | 10, 9, 13 s | 17 s on the leader |
+
+The result is **0.99 to 1.00 times git's size**, against a target of 1.2. Until an operator runs `repo gc`, the replica has 1.9 to 2.2 times that size. It takes 1.4 to 1.7 times git's time, with 1.7 to 2.0 times its CPU time;
+it also proves and replicates the result, and searches on at most 8 threads. An attempt on the quiet machine exceeded its timeout of 330 s for three repositories, and left no figures.

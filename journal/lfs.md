@@ -61,6 +61,16 @@ An import whose source lacks an object still exits with 0, and names it. Git-lfs
 
 By medians an upload takes 1.5 to 2.7 times as long as three plain copies. Another client with 32 connections stored 4,800 objects of 200 bytes a second (one run).
 
+At `10416a36`, on a machine with 32 cores that ran nothing else, two runs after a warm-up. The command's timeout of 170 s ended the third.
+
+| Objects | `cp` and `sync` | Three at once | Upload | Download | Move |
+|---|---|---|---|---|---|
+| 2,000 of 16 KiB | 0.30; 0.33 | 0.39; 0.51 | 2.20; 2.61 | 1.43; 2.71 | 0.49; 0.69 |
+| 200 of 2 MiB | 0.28; 0.35 | 0.67; 1.09 | 1.79; 1.90 | 0.90; 1.63 | 1.97; 2.42 |
+| 2 of 512 MiB | 0.84; 1.43 | 3.94; 4.39 | 7.10; 6.69 | 4.52; 3.12 | 9.28; 7.74 |
+
+There an upload takes 1.5 to 2.7 times as long as three plain copies, and over 5 times for small objects. The move of 1 GiB took about three times as long as in the first table. The machines differ, and that was not investigated.
+
 One large upload is a sequence of stages. Stack samples of 2 GiB, one run each:
 
 | Stage | First version | With a spool buffer of 448 KiB instead of 64 |

@@ -90,9 +90,9 @@ Times are multiples of git's, and each figure is one run's median.
 
 What stands in the way of the misses:
 
-- **`blob:none`** misses where the pack has many small entries: 229 to 235 ms against git's 173 to 184. Git copies runs of a bitmapped pack unread. Mover checks each entry's CRC, because it must send no damaged byte, and rewrites its header, on one thread.
+- **`blob:none`** misses where the pack has many small entries: 229 to 235 ms against git's 173 to 184. Git can copy whole runs of a bitmapped pack. Mover checks each entry's CRC, because it must send no damaged byte, and rewrites its header, on one thread.
   The [announced ids](response-cache.md#sending-while-receiving) add about 15 ms; without them it took 1.03 to 1.24 times git's time. The shares of the rest were not profiled.
-- **16 clones** meet the target on the quiet machine, with little margin. The first pack takes 0.65 s alone, and all 16 take 0.85 s, so what remains is one member's single thread.
+- **16 clones** meet the target on the quiet machine, with little margin. The first pack takes 0.65 s alone, and all 16 take 0.85 s, so most of what remains is the time to produce one pack.
 - **Pushes with visible refs** are at the target, not safely above it. Each moves an advertisement of about 6.6 MB, so 500 a second are 3.3 GB/s to 16 clients in Python. Whether they or the servers bound it was not measured.
 - **The slow first run** (1.25 and 1.22) also slowed the other build, to 1.22 and 1.36. Its cause was not found.
 - A one-commit fetch sent 1.9 and 3.1 times git's bytes for git/git and django, and a shallow pack 4 to 13% more.

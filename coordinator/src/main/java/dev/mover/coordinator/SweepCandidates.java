@@ -28,14 +28,12 @@ import java.util.concurrent.ConcurrentHashMap;
 final class SweepCandidates {
   private final ClusterAccess cluster;
   private final SweepReport report;
-  private final SweepThrottle throttle;
   private final Map<String, ResourceRecord> resourcesById = new ConcurrentHashMap<>();
   private final Map<String, Map<Route, CopyRecord>> recordsByResourceId = new ConcurrentHashMap<>();
 
   SweepCandidates(ClusterAccess cluster, SweepReport report) {
     this.cluster = cluster;
     this.report = report;
-    throttle = new SweepThrottle(cluster.topology()::getNamespaces);
   }
 
   /** Adds resources from a directory index. Their copies may be absent from every listing. */
@@ -94,7 +92,7 @@ final class SweepCandidates {
   private void reportUnlisted(
       String namespace, List<CopyRecord> records, NameReconciler names, boolean dryRun)
       throws IOException {
-    Map<String, ResourceRecord> resources = throttle.runLookup(() -> readResources(records));
+    Map<String, ResourceRecord> resources = readResources(records);
     for (CopyRecord record : records) {
       names.reconcileName(namespace, record, findResource(resources, record));
       reconcileClosedHint(namespace, record, findResource(resources, record), dryRun);

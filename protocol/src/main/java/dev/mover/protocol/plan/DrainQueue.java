@@ -55,11 +55,6 @@ final class DrainQueue {
     return sizeBytes < MOVE_COST_BYTES;
   }
 
-  /** Returns whether a resource is small, but too large for a run. */
-  static boolean isSmallSingle(long sizeBytes) {
-    return sizeBytes > MAX_RUN_RESOURCE_BYTES && isSmall(sizeBytes);
-  }
-
   void add(Candidate candidate) {
     if (candidatesById.putIfAbsent(candidate.resourceId(), candidate) == null) {
       selectSet(candidate).add(candidate);
@@ -87,10 +82,6 @@ final class DrainQueue {
 
   int getSmallCount() {
     return runCandidates.size() + otherSmallCandidates.size();
-  }
-
-  boolean hasRunMember() {
-    return !runCandidates.isEmpty();
   }
 
   long getQueuedBytes() {

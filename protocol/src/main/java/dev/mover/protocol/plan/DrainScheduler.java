@@ -121,7 +121,6 @@ public final class DrainScheduler {
   private final Map<String, Candidate> largeCandidatesByMoveId = new HashMap<>();
   private final Set<String> heldResourceIds = new HashSet<>();
   private int bulkMoveCount;
-  private int smallSingleCount;
 
   /** Set when a whole run fits, and cleared when no further move does. */
   private boolean isFillingWindow;
@@ -356,7 +355,6 @@ public final class DrainScheduler {
     if (move != null && !relocations.isRelocated(move)) {
       long sizeBytes = move.getCandidate().sizeBytes();
       Duration othersWork = RUN_MEMBER_DURATION.multipliedBy(move.getRunLength() - 1);
-      window.setHasBulkMoves(bulkMoveCount > 0);
       window.recordMove(sizeBytes, duration.minus(othersWork), countWindowedMoves());
       destinations.recordDuration(move.getDestination(), sizeBytes, duration);
     }
@@ -405,16 +403,7 @@ public final class DrainScheduler {
     isFillingWindow =
         freeCount >= computeRunLength(drain, current) || (isFillingWindow && freeCount > 0);
     Candidate single = freeCount > 0 ? queue.peekSingleSmall() : null;
-    if (single != null
-        && (smallSingleCount < getSmallSingleShare() || queue.getRequestsPerSecond(single) > 0)) {
-      return single;
-    }
-    return isFillingWindow ? queue.peekRunMember() : null;
-  }
-
-  /** While runs wait, the small moves that share no call get a quarter of the window. */
-  private int getSmallSingleShare() {
-    return queue.hasRunMember() ? Math.ceilDiv(window.getSize(), 4) : Integer.MAX_VALUE;
+    return single != null || !isFillingWindow ? single : queue.peekRunMember();
   }
 
   /** While both kinds wait, large moves get at most half of each limit, so that both overlap. */
@@ -461,15 +450,8 @@ public final class DrainScheduler {
         && !(hasSmall && 2 * mediumCount >= window.getSize());
   }
 
-  /**
-   * Medium moves that outlast a reduction of the window take only half of it from the runs, without
-   * which no round would end.
-   */
   private int countWindowedMoves() {
-    int mediumCount = largeCandidatesByMoveId.size() - bulkMoveCount;
-    int excessCount =
-        queue.hasRunMember() ? Math.max(0, mediumCount - Math.ceilDiv(window.getSize(), 2)) : 0;
-    return getMoveCount() - bulkMoveCount - excessCount;
+    return getMoveCount() - bulkMoveCount;
   }
 
   private int countFreeSlots(DrainRecord drain, Targets current) {
@@ -620,7 +602,6 @@ public final class DrainScheduler {
     assignedResourceIds.add(candidate.resourceId());
     destinations.addMove(move.getDestination(), candidate.sizeBytes(), move.getRemainingBytes());
     bulkMoveCount += DrainMove.isBulk(candidate) ? 1 : 0;
-    smallSingleCount += DrainQueue.isSmallSingle(candidate.sizeBytes()) ? 1 : 0;
     if (!DrainQueue.isSmall(candidate.sizeBytes())) {
       largeCandidatesByMoveId.put(move.getId(), candidate);
       byteWindow.addMove(move.getRemainingBytes());
@@ -633,7 +614,6 @@ public final class DrainScheduler {
     assignedResourceIds.remove(candidate.resourceId());
     destinations.removeMove(move.getDestination(), candidate.sizeBytes(), move.getRemainingBytes());
     bulkMoveCount -= DrainMove.isBulk(candidate) ? 1 : 0;
-    smallSingleCount -= DrainQueue.isSmallSingle(candidate.sizeBytes()) ? 1 : 0;
     if (largeCandidatesByMoveId.remove(move.getId()) != null) {
       byteWindow.removeMove(move.getRemainingBytes());
     }

@@ -22,9 +22,6 @@ final class DrainWindow {
    */
   static final int MIN_SIZE = 24;
 
-  /** The first move to each destination is the expensive one, and costs no other destination. */
-  private static final int DESTINATIONS_PER_INITIAL_MOVE = 4;
-
   /** The start also ends if its moves are long. */
   private static final Duration START_DOUBLING_TIME = Duration.ofMillis(750);
 
@@ -42,28 +39,19 @@ final class DrainWindow {
    */
   private static final Duration BASE_DURATION_PER_DESTINATION = Duration.ofMillis(10);
 
-  /** Beside bulk moves, a run of any length waits for their data in each destination's syncs. */
-  private static final Duration MIN_BASE_DURATION_BESIDE_BULK = Duration.ofMillis(600);
-
   /** A smaller reduction changes the durations less than their noise does. */
   private static final double MAX_TESTED_FRACTION = 0.7;
 
   private record Round(int size, long medianNanos) {}
 
-  private final List<Long> runDurationsNanos = new ArrayList<>();
-
-  /** These moves also wait for their pieces, so they count only in a round without a run. */
-  private final List<Long> otherDurationsNanos = new ArrayList<>();
-
+  private final List<Long> durationsNanos = new ArrayList<>();
   private long baseNanos = Long.MAX_VALUE;
   private long minBaseNanos = MIN_BASE_DURATION.toNanos();
   private @Nullable Round firstSlowRound;
-  private boolean hasBulkMoves;
   private int previousSize;
   private int roundMoveCount;
   private int maxConcurrentCount;
   private int size = INITIAL_SIZE;
-  private int initialSize = INITIAL_SIZE;
   private int startSize = INITIAL_SIZE;
 
   int getSize() {
@@ -78,21 +66,14 @@ final class DrainWindow {
   /** {@code drainAge} is the time since the drain has begun or changed its coordinator. */
   void advanceTime(Duration drainAge) {
     double doublingCount = (double) drainAge.toMillis() / (double) START_DOUBLING_TIME.toMillis();
-    startSize = Math.max(startSize, (int) (initialSize * Math.pow(2, doublingCount)));
+    startSize = Math.max(startSize, (int) (INITIAL_SIZE * Math.pow(2, doublingCount)));
   }
 
   void setDestinationCount(int destinationCount) {
-    initialSize =
-        Math.clamp(destinationCount / DESTINATIONS_PER_INITIAL_MOVE, INITIAL_SIZE, MIN_SIZE);
-    startSize = Math.max(startSize, initialSize);
     minBaseNanos =
         Math.max(
             MIN_BASE_DURATION.toNanos(),
             destinationCount * BASE_DURATION_PER_DESTINATION.toNanos());
-  }
-
-  void setHasBulkMoves(boolean hasBulkMoves) {
-    this.hasBulkMoves = hasBulkMoves;
   }
 
   /**
@@ -100,25 +81,20 @@ final class DrainWindow {
    * it is used.
    */
   void recordMove(long sizeBytes, Duration duration, int concurrentCount) {
-    if (sizeBytes <= DrainQueue.MAX_RUN_RESOURCE_BYTES) {
-      runDurationsNanos.add(duration.toNanos());
-    } else if (DrainQueue.isSmall(sizeBytes)) {
-      otherDurationsNanos.add(duration.toNanos());
+    if (DrainQueue.isSmall(sizeBytes)) {
+      durationsNanos.add(duration.toNanos());
     }
     maxConcurrentCount = Math.max(maxConcurrentCount, concurrentCount);
     if (++roundMoveCount < Math.max(Math.min(getSize(), MIN_SIZE), maxConcurrentCount)) {
       return;
     }
     size = Math.max(INITIAL_SIZE, computeNextSize(Math.min(getSize(), maxConcurrentCount)));
-    runDurationsNanos.clear();
-    otherDurationsNanos.clear();
+    durationsNanos.clear();
     roundMoveCount = 0;
     maxConcurrentCount = 0;
   }
 
   private int computeNextSize(int usedSize) {
-    List<Long> durationsNanos =
-        runDurationsNanos.isEmpty() ? otherDurationsNanos : runDurationsNanos;
     if (durationsNanos.isEmpty()) {
       return (int) (MAX_FACTOR * usedSize);
     }
@@ -129,9 +105,7 @@ final class DrainWindow {
         maxConcurrentCount <= MIN_SIZE
             ? round.medianNanos()
             : Math.min(baseNanos, round.medianNanos());
-    long bulkBaseNanos = hasBulkMoves ? MIN_BASE_DURATION_BESIDE_BULK.toNanos() : 0;
-    double targetNanos =
-        TARGET_FACTOR * (double) Math.max(baseNanos, Math.max(minBaseNanos, bulkBaseNanos));
+    double targetNanos = TARGET_FACTOR * (double) Math.max(baseNanos, minBaseNanos);
     double factor =
         Math.clamp(targetNanos / (double) round.medianNanos(), 1 / MAX_FACTOR, MAX_FACTOR);
     int precedingSize = previousSize;

@@ -274,50 +274,6 @@ final class DrainSchedulerTest {
   }
 
   @Test
-  void smallResourcesThatFitNoRunGetAQuarterOfTheWindow() {
-    setConcurrency(256);
-    setCandidates(
-        LongStream.concat(LongStream.range(1, 200), LongStream.range(MIB - 200, MIB)).toArray());
-
-    assertThat(beginMoves(DESTINATION))
-        .hasSize(DrainWindow.MIN_SIZE)
-        .filteredOn(move -> move.getSizeBytes() > DrainQueue.MAX_RUN_RESOURCE_BYTES)
-        .hasSize(DrainWindow.MIN_SIZE / 4);
-  }
-
-  @Test
-  void mediumMovesThatFillTheWindowLeaveHalfOfItToLaterRuns() {
-    setConcurrency(256);
-    setCandidates(LongStream.range(MIB, MIB + 200).toArray());
-    assertThat(beginMoves(DESTINATION)).hasSize(DrainWindow.MIN_SIZE);
-
-    setCandidates(LongStream.range(1, 200).toArray());
-
-    assertThat(beginMoves(DESTINATION)).hasSize(DrainWindow.MIN_SIZE / 2);
-  }
-
-  @Test
-  void windowGrowsAlthoughBulkMovesLengthenEveryRun() {
-    setConcurrency(2_048);
-    setCandidates(LongStream.concat(LongStream.of(GIB), LongStream.range(1, 30_000)).toArray());
-    NamespaceStatus[] namespaces = createDestinations(12);
-
-    int moveCount = 0;
-    for (int round = 0; round < 10; round++) {
-      moveCount = 0;
-      for (List<DirectoryCommand> run : planRuns(namespaces)) {
-        if (DrainScheduler.isBatch(run)) {
-          Duration duration = Duration.ofMillis((round == 0 ? 200 : 420) + 10L * run.size());
-          run.forEach(command -> finishMove(command.getBeginMove(), duration));
-          moveCount += run.size();
-        }
-      }
-    }
-
-    assertThat(moveCount).isEqualTo(2_047);
-  }
-
-  @Test
   void windowGrowsAlthoughLongerRunsTakeLonger() {
     setConcurrency(2_048);
     setCandidates(LongStream.range(1, 30_000).toArray());

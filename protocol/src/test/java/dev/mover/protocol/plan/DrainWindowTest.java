@@ -43,27 +43,6 @@ final class DrainWindowTest {
   }
 
   @Test
-  void movesThatWaitForPiecesCountOnlyInARoundWithoutRuns() {
-    window.advanceTime(Duration.ofDays(1));
-    long singleBytes = DrainQueue.MAX_RUN_RESOURCE_BYTES + 1;
-    for (int round = 0; round < 3; round++) {
-      int size = getSize();
-      window.recordMove(/* sizeBytes= */ 1, Duration.ofMillis(100), size);
-      for (int count = 1; count < size; count++) {
-        window.recordMove(singleBytes, Duration.ofSeconds(2), size);
-      }
-      assertThat(getSize()).isEqualTo(2 * size);
-    }
-
-    int size = getSize();
-    for (int count = 0; count < 2 * size; count++) {
-      window.recordMove(singleBytes, Duration.ofSeconds(2), size);
-    }
-
-    assertThat(getSize()).isEqualTo(size / 2);
-  }
-
-  @Test
   void sizeSettlesJustAboveWhatSaturatesTheNodes() {
     runRounds(Duration.ofMillis(200), /* saturatingCount= */ 60, /* concurrency= */ 256);
 

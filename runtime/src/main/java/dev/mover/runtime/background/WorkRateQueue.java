@@ -18,7 +18,7 @@ public final class WorkRateQueue extends AdmissionQueue {
    * Reading or unlinking a small replica needs no sync, and takes the processor time of about 128
    * KiB of pieces; see journal/small-move-rate.md.
    */
-  static final Work REPLICA_CHARGE = Work.createCharge(128 << 10);
+  static final Work REPLICA_CHARGE = Work.createCharge(512 << 10);
 
   private static final double BURST_SECONDS = 0.02;
   private static final double BACKLOG_AVERAGE_SECONDS = 1;

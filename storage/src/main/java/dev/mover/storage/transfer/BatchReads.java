@@ -3,7 +3,6 @@ package dev.mover.storage.transfer;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.concurrent.ParallelTasks;
 import dev.mover.runtime.concurrent.WorkerThreads;
-import dev.mover.runtime.time.Deadline;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -37,11 +36,9 @@ final class BatchReads {
 
   /**
    * Passes each result to {@code consumer} on the calling thread, in the order of completion. An
-   * item whose read fails or is abandoned has none. After {@code deadline}, the end of any read
-   * omits the items that have not begun.
+   * item whose read fails or is abandoned has none.
    */
-  static <Q, R> void readAll(
-      List<Q> items, Deadline deadline, Read<Q, R> read, ParallelTasks.Action<R> consumer)
+  static <Q, R> void readAll(List<Q> items, Read<Q, R> read, ParallelTasks.Action<R> consumer)
       throws IOException, InterruptedException {
     Queue<Q> remaining = new ConcurrentLinkedQueue<>(items);
     BlockingQueue<Optional<R>> results = new LinkedBlockingQueue<>();
@@ -53,9 +50,6 @@ final class BatchReads {
             for (Q item = remaining.poll(); item != null; item = remaining.poll()) {
               waitingCount.incrementAndGet();
               results.add(tryRead(read, item, waitingCount::decrementAndGet));
-              while (deadline.isExpired() && remaining.poll() != null) {
-                results.add(Optional.empty());
-              }
             }
           });
     }

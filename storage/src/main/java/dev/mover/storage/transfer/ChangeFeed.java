@@ -19,7 +19,6 @@ import dev.mover.rpc.server.HandlerPool;
 import dev.mover.rpc.server.RpcServer;
 import dev.mover.runtime.background.BackgroundScheduler;
 import dev.mover.runtime.background.BandwidthCeiling;
-import dev.mover.runtime.time.Deadline;
 import dev.mover.storage.access.WriterThrottle;
 import dev.mover.storage.peer.BandwidthLimit;
 import dev.mover.storage.peer.GetChangesBatch;
@@ -107,7 +106,6 @@ public final class ChangeFeed {
         batch.getRequestsList().stream().collect(Collectors.partitioningBy(this::needsDisk));
     BatchReads.readAll(
         requestsByNeed.getOrDefault(true, List.of()),
-        Deadline.NONE,
         request -> Optional.of(Map.entry(request.getCopy(), handleGetChanges(request))),
         entry -> responses.put(entry.getKey(), entry.getValue()));
     long sizeBytes = 0;

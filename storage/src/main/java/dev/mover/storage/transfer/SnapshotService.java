@@ -181,9 +181,6 @@ public final class SnapshotService {
     exchange.respond(Empty.getDefaultInstance());
     BatchReads.readAll(
         request.getCopiesList(),
-        request.getTimeLimitMillis() > 0
-            ? Deadline.after(Duration.ofMillis(request.getTimeLimitMillis()))
-            : Deadline.NONE,
         copy ->
             readWholeSnapshot(copy.getId(), copy.getMinimumVersion())
                 .map(

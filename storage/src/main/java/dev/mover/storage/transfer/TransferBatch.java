@@ -8,7 +8,7 @@ import dev.mover.protocol.GetChangesResponse;
 import dev.mover.protocol.NodeAddress;
 import dev.mover.protocol.TransferRoundResponse;
 import dev.mover.protocol.namespace.Copies;
-import dev.mover.protocol.transfer.BatchSenders;
+import dev.mover.protocol.transfer.SenderSelector;
 import dev.mover.protocol.transfer.TransferRoundProcedure;
 import dev.mover.protocol.transfer.TransferRoundProcedure.Action;
 import dev.mover.rpc.RpcException;
@@ -189,33 +189,44 @@ final class TransferBatch {
     }
   }
 
+  /**
+   * Batches go to the source's followers, and fewer to one that answers slowly. The leader, which
+   * also serves the clients, comes last. The next member is asked if one omits most of its request,
+   * which is no property of single copies.
+   */
   private List<WholeSnapshot> fetchSnapshots(Map<CopyId, Round> selected) throws RpcException {
     Map<CopyId, Round> missing = new LinkedHashMap<>(selected);
     List<WholeSnapshot> snapshots = new ArrayList<>();
-    BatchSenders senders =
-        new BatchSenders(
-            context.relays().getSelector(),
+    SenderSelector selector = context.relays().getSelector();
+    List<String> senders =
+        new ArrayList<>(
             Lists.transform(
-                context.namespaces().getMembers(sourceNamespace), NodeAddress::getAddress),
-            context.namespaces().getClient(sourceNamespace).getLeaderAddress(),
-            selected.keySet().hashCode());
-    while (senders.hasNext()) {
-      BatchSenders.Request request = senders.beginRequest(missing.size(), System.nanoTime());
-      for (WholeSnapshot snapshot : callSender(request.sender(), missing, request.timeLimit())) {
-        snapshots.add(snapshot);
-        missing.remove(snapshot.getCopy());
+                context.namespaces().getMembers(sourceNamespace), NodeAddress::getAddress));
+    String leader = context.namespaces().getClient(sourceNamespace).getLeaderAddress();
+    while (!senders.isEmpty()) {
+      long startNanos = System.nanoTime();
+      List<String> followers = senders.stream().filter(other -> !other.equals(leader)).toList();
+      String sender =
+          selector.beginRequest(
+              followers.isEmpty() ? senders : followers, selected.keySet().hashCode(), startNanos);
+      List<WholeSnapshot> received = callSender(sender, missing);
+      selector.endRequest(sender, startNanos, System.nanoTime());
+      snapshots.addAll(received);
+      if (2 * received.size() >= missing.size()) {
+        break;
       }
-      senders.endRequest(request, missing.size(), System.nanoTime());
+      received.forEach(snapshot -> missing.remove(snapshot.getCopy()));
+      senders.remove(sender);
+      if (missing.size() > 1) {
+        selector.recordFailure(sender, System.nanoTime());
+      }
     }
     return snapshots;
   }
 
-  private List<WholeSnapshot> callSender(
-      String sender, Map<CopyId, Round> selected, Duration timeLimit) {
+  private List<WholeSnapshot> callSender(String sender, Map<CopyId, Round> selected) {
     ReadSnapshotsRequest.Builder request =
-        ReadSnapshotsRequest.newBuilder()
-            .setReceiverAddress(context.relays().getNodeAddress())
-            .setTimeLimitMillis((int) timeLimit.toMillis());
+        ReadSnapshotsRequest.newBuilder().setReceiverAddress(context.relays().getNodeAddress());
     selected.forEach(
         (id, round) ->
             request.addCopiesBuilder().setId(id).setMinimumVersion(round.source.getVersion()));

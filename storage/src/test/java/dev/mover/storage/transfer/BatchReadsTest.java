@@ -2,9 +2,7 @@ package dev.mover.storage.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mover.runtime.time.Deadline;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +18,6 @@ final class BatchReadsTest {
 
     BatchReads.<Integer, Integer>readAll(
         IntStream.range(0, 10).boxed().toList(),
-        Deadline.NONE,
         item -> {
           if (item == 0) {
             device.await();
@@ -33,19 +30,5 @@ final class BatchReadsTest {
     device.countDown();
 
     assertThat(results).containsExactlyInAnyOrder(2, 3, 4, 5, 6, 7, 8, 9);
-  }
-
-  @Test
-  void expiredDeadlineOmitsAllButTheFirstReadOfEachThread()
-      throws IOException, InterruptedException {
-    List<Integer> results = new ArrayList<>();
-
-    BatchReads.<Integer, Integer>readAll(
-        IntStream.range(0, 100).boxed().toList(),
-        Deadline.after(Duration.ZERO),
-        Optional::of,
-        results::add);
-
-    assertThat(results).contains(0).hasSizeBetween(1, 4);
   }
 }

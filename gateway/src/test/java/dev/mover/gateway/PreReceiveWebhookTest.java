@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import dev.mover.gateway.auth.Claims;
@@ -39,6 +40,22 @@ class PreReceiveWebhookTest extends GitServiceFixture {
   private final List<String> bodies = new CopyOnWriteArrayList<>();
   private final List<String> signatures = new CopyOnWriteArrayList<>();
   private HttpServer server;
+
+  @Test
+  void largePushIsAnnouncedWhileItWaitsForTheWebhook() throws Exception {
+    startWebhook(
+        Duration.ofMinutes(1),
+        exchange -> {
+          boolean isAnnounced =
+              Uninterruptibles.tryAcquireUninterruptibly(
+                  cluster.source.pushAnnouncements, Duration.ofSeconds(30));
+          createReply(isAnnounced ? 204 : 403, "").handle(exchange);
+        });
+
+    assertThat(sendPush("git-receive-pack", 2 << 20).body()).contains("ok refs/heads/main");
+
+    assertThat(cluster.source.bodies).hasSize(1);
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 2 << 20})

@@ -2,6 +2,7 @@ package dev.mover.gateway;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import dev.mover.git.wire.GitRequests;
 import dev.mover.protocol.AccessResponse;
 import dev.mover.protocol.CommandResult;
 import dev.mover.protocol.CopyRecord;
@@ -19,6 +20,7 @@ import dev.mover.rpc.server.RpcServer;
 import dev.mover.rpc.service.StorageMethods;
 import dev.mover.storage.spi.ResourceAccess;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
@@ -35,6 +37,10 @@ final class ScriptedNamespace implements AutoCloseable {
 
   final List<WriteRequest> writes = new CopyOnWriteArrayList<>();
   final List<ByteString> bodies = new CopyOnWriteArrayList<>();
+
+  /** Only a slow push is announced, so announcements take no reply and are not in the lists. */
+  final Semaphore pushAnnouncements = new Semaphore(0);
+
   final List<NamespaceCommand> commands = new CopyOnWriteArrayList<>();
   volatile boolean refusesCommands;
   final Semaphore recordQueries = new Semaphore(0);
@@ -77,8 +83,14 @@ final class ScriptedNamespace implements AutoCloseable {
             exchange.respond(admissionReply.produceResponse());
             return;
           }
+          ByteString body = ByteString.readFrom(exchange.getRequestBody());
+          if (isPushAnnouncement(body)) {
+            pushAnnouncements.release();
+            exchange.respond(replyWith(AccessResponse.Status.OK, 1).produceResponse());
+            return;
+          }
           reads.add(request);
-          bodies.add(ByteString.readFrom(exchange.getRequestBody()));
+          bodies.add(body);
           exchange.respond(takeReply().produceResponse());
           readResponse.writeTo(exchange.getResponseBody());
         });
@@ -140,5 +152,11 @@ final class ScriptedNamespace implements AutoCloseable {
 
   private synchronized Reply takeReply() {
     return replies.size() > 1 ? replies.removeFirst() : replies.getFirst();
+  }
+
+  /** The header's first byte is its length, and the operation precedes the push's age. */
+  private static boolean isPushAnnouncement(ByteString body) {
+    ByteString operation = GitRequests.encodePushAnnouncement(Duration.ZERO).substring(1);
+    return !body.isEmpty() && body.substring(1).startsWith(operation);
   }
 }

@@ -19,6 +19,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Drains
 
 - [The hard cases of a drain](drain-cases.md)
+- [The drain of 0.4.0 beside 0.3.0](drain-last-runs.md)
 - [What holds the drain of an ageing source](ageing-source.md)
 - [0.4.0 against 0.3.0 on one host](drain-alternating-runs.md)
 - [Where the time of a drain goes](drain-time.md)

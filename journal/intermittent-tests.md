@@ -59,3 +59,10 @@ A trace of five runs showed otherwise: the limit starts after about 13 s, and th
 The status is updated once a second, and showed the limit for only 0.6–0.7 s in three of the five.
 
 That workload keeps its other assertions, but no longer proves that a limit engaged. A new case at 4 MiB/s asserts the status, which showed the limit in 13 to 78 polls in five runs.
+
+## A scripted namespace recorded the announcement of a slow push
+
+Two gateway tests failed in one of two full test runs, which overlapped other load, with one request body too many. It was the announcement that a gateway sends for a push that is older than 250 ms, which could also have taken a scripted reply.
+`ScriptedNamespace` now answers announcements apart, and the tests' assertions are unchanged. A new case holds a large push at the webhook until it has been announced.
+
+Its first version used a small push, and hung: a small push is announced only until its body is buffered. So a prune can refuse one that waits for a slow webhook, by reading; it loses nothing, and no test covers that.

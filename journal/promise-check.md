@@ -125,3 +125,17 @@ Reviewed by reading.
 | `DiskFillsDuringFlushTest` | As strict: the write still meets ENOSPC |
 | The fault run's exemption of a replacement node (`dc6e54d5`) | As strict: every other difference must still be on a replica that the run has damaged |
 | `RateControllerTest` | **Weaker.** It bounded a link's delay at 2 ms. Its successor, in another model, allows 7 ms for one node. Its case of a shared link was missing, and is now `nodesShareOneLink`, which does not meet 2 ms |
+
+## The last code
+
+Each ran once on the servers of `10416a36`.
+
+| Check | Result |
+|---|---|
+| `bin/check-guarantees`, seed 2201, upgrading from `3544b871` | All five steps passed in 1,760 s |
+| `check-power-loss`, ext4, seed 2201, 120 s | 6 power losses of all members, 161 moves, 240 replicas; no violation |
+| `check-machines` on four machines, seed 2201, 4 minutes | Each server lost power once, all three twice, and two were partitioned for 12 s. 2,799 moves, 3,717 replicas; no violation |
+| The independent recorder, seed 2201 | 40,407 events and 2,455 moves; no violation, and 11 of 11 planted errors reported |
+| The reproductions of 104 earlier bugs | 102 pass. The other two cannot set themselves up, as at 0.3.0 |
+
+Two finds have no row in the known issues and no test. If the spool fills in the middle of a streamed pack, a slow client's clone fails should its repository be deleted or pruned meanwhile (by reading). And the slow discard above.

@@ -16,7 +16,7 @@ case "${1:-}" in
     # With the standard zipfExponent, the busiest repository of one shard would outweigh an average namespace.
     jq --argjson count "${2:?$USAGE}" \
       '.namespaceCount = $count | .repositories[0].count = 1000 | .repositories[1].count = 1000 * ($count - 1)
-       | .volumes = [] | .traffic += {sourceFraction: 1, zipfExponent: 0.5, warmupSeconds: 3, referenceSeconds: 15}' \
+       | .volumes = [] | .traffic += {sourceFraction: 1, zipfExponent: 0.5, warmupSeconds: 3, referenceSeconds: 22}' \
       "$FULL_SCALE_WORKLOAD"
     ;;
   *)

@@ -1,6 +1,7 @@
 package dev.mover.gateway;
 
 import static dev.mover.gateway.FakeCluster.RESOURCE_ID;
+import static dev.mover.gateway.ScriptedNamespace.replyWith;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +9,8 @@ import com.google.protobuf.ByteString;
 import dev.mover.gateway.routing.RequestClass;
 import dev.mover.gateway.routing.Router;
 import dev.mover.protocol.AccessResponse;
+import dev.mover.protocol.CopyRecord;
+import dev.mover.protocol.CopyState;
 import dev.mover.protocol.ResourceRoute;
 import dev.mover.protocol.Route;
 import dev.mover.protocol.WriterFence;
@@ -15,6 +18,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -83,6 +89,43 @@ final class LostNamespaceTest {
       assertThatThrownBy(() -> pack.transferTo(OutputStream.nullOutputStream()))
           .hasMessageContaining("declared lost");
     }
+  }
+
+  /** One probe in 20 ms would not reach every queued request within the hold timeout. */
+  @Test
+  void refusesEveryQueuedRequestOnceItsResourceIsLost() throws IOException {
+    var _ = cluster.getClient("ns-1").getLeaderAddress();
+    cluster.lostNamespaces.add("ns-1");
+    List<CompletableFuture<ByteString>> writes =
+        Stream.generate(() -> router.writeAsync(repository, BODY)).limit(4_000).toList();
+
+    cluster.resourcesById.remove(RESOURCE_ID);
+
+    for (CompletableFuture<ByteString> write : writes) {
+      assertThatThrownBy(write::join).hasMessageContaining("the resource does not exist");
+    }
+  }
+
+  @Test
+  void stopsActivatingADestinationOnceTheResourceIsRecovered() {
+    Route destination = Route.newBuilder().setNamespace("ns-2").setEpoch(2).build();
+    cluster.source.setReplies(
+        replyWith(
+            AccessResponse.Status.MOVED,
+            CopyRecord.newBuilder().setState(CopyState.SEALED).setSuccessor(destination).build()),
+        () -> createSuccess().setOutcome(RECOVERED).build());
+    cluster.destination.refusesCommands = true;
+    cluster.destination.setReplies(
+        () -> {
+          cluster.advanceRoute(
+              RESOURCE_ID, Route.newBuilder().setNamespace("ns-1").setEpoch(3).build());
+          return AccessResponse.newBuilder()
+              .setStatus(AccessResponse.Status.NOT_ACTIVE)
+              .setRecord(CopyRecord.newBuilder().setState(CopyState.STAGING))
+              .build();
+        });
+
+    assertThat(router.writeAsync(repository, BODY).join()).isEqualTo(RECOVERED);
   }
 
   private void recoverBeforeAnswer(Runnable declaration) {

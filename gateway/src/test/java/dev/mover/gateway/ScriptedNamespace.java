@@ -36,6 +36,7 @@ final class ScriptedNamespace implements AutoCloseable {
   final List<WriteRequest> writes = new CopyOnWriteArrayList<>();
   final List<ByteString> bodies = new CopyOnWriteArrayList<>();
   final List<NamespaceCommand> commands = new CopyOnWriteArrayList<>();
+  volatile boolean refusesCommands;
   final Semaphore recordQueries = new Semaphore(0);
   volatile Reply versionReply = replyWith(AccessResponse.Status.RECEIPT_EVICTED, 0);
   final List<ReadRequest> reads = new CopyOnWriteArrayList<>();
@@ -91,6 +92,9 @@ final class ScriptedNamespace implements AutoCloseable {
         StorageMethods.EXECUTE,
         command -> {
           commands.add(command);
+          if (refusesCommands) {
+            throw new RpcException(RpcException.Status.UNAVAILABLE, "scripted failure");
+          }
           return CommandResult.newBuilder()
               .setRecord(CopyRecord.newBuilder().setState(CopyState.ACTIVE))
               .build();

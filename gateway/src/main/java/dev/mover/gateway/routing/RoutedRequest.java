@@ -1,5 +1,7 @@
 package dev.mover.gateway.routing;
 
+import java.time.Duration;
+import com.google.common.collect.Comparators;
 import dev.mover.gateway.routing.AttemptSender.Answer;
 import dev.mover.gateway.routing.AttemptSender.Attempt;
 import dev.mover.gateway.routing.NamespaceLimiter.Permit;
@@ -215,15 +217,16 @@ final class RoutedRequest {
             requestClass,
             resourceId,
             hasPriority,
-            cause -> timer.isExpiredFor(cause) || hasRouteAfter(epoch));
+            cause -> timer.isExpiredFor(cause) || isRouteOutdated(epoch));
   }
 
-  private boolean hasRouteAfter(long epoch) {
+  /** Returns whether the resource has a later route than {@code epoch}, or has been removed. */
+  private boolean isRouteOutdated(long epoch) {
     return context
         .routes()
         .findCachedRoute(resourceId)
-        .filter(cached -> cached.getEpoch() > epoch)
-        .isPresent();
+        .map(cached -> cached.getEpoch() > epoch)
+        .orElse(true);
   }
 
   private CompletableFuture<Answer> startAttempt(AttemptSender sender, Permit permit) {
@@ -351,8 +354,9 @@ final class RoutedRequest {
       case Action.Hold _ -> timer.waitBeforeRetry();
       case Action.Activate(NamespaceCommand command) -> {
         Failpoints.reach("gateway.before-activate", resourceId);
-        CommandResult result =
-            getGroupClient().call(StorageMethods.EXECUTE, command, timer.getAttemptTimeout());
+        // The call repeats its attempts without reading the route, which a recovery may change.
+        Duration timeout = Comparators.min(timer.getAttemptTimeout(), GroupClient.FAILOVER_TIMEOUT);
+        CommandResult result = getGroupClient().call(StorageMethods.EXECUTE, command, timeout);
         Failpoints.reach("gateway.after-activate", resourceId);
         performAction(procedure.acceptActivation(result));
       }

@@ -144,6 +144,7 @@ final class RoutedRequest {
         hasPriority = true;
         Answer answer = awaitResult(sent);
         if (answer.isOk()) {
+if (isWrite && hasMetCutover()) dev.mover.runtime.Trace.add(resourceId, "g.ok");
           procedure
               .acceptSuccess()
               .ifPresent(route -> context.routes().advanceRoute(resourceId, route));
@@ -152,6 +153,7 @@ final class RoutedRequest {
         answer.close();
         handleRefusal(answer.response());
       } catch (RpcException e) {
+dev.mover.runtime.Trace.add(resourceId, "g." + e.getStatus());
         if (e.getStatus() == RpcException.Status.INVALID) {
           throw createFailure(FailureReason.INVALID, String.valueOf(e.getMessage()));
         }
@@ -255,6 +257,7 @@ final class RoutedRequest {
     attemptGroup = group;
     String address = group.getLeaderAddress();
     long storageTimeMillis = System.currentTimeMillis() + clockOffsetMillis;
+dev.mover.runtime.Trace.add(resourceId, "g.send");
     attemptCount++;
     trace.beginAttempt(namespace, address);
     hasIncompleteBody = false;
@@ -337,6 +340,7 @@ final class RoutedRequest {
 
   /** Prepares the next attempt, or throws if the refusal is final. */
   private void handleRefusal(AccessResponse response) throws IOException {
+if (isWrite && response.getRecord().hasSuccessor()) dev.mover.runtime.Trace.begin(resourceId, "g.moved"); else if (isWrite) dev.mover.runtime.Trace.add(resourceId, "g." + response.getStatus());
     if (response.getTimeMillis() != 0) {
       clockOffsetMillis = response.getTimeMillis() - System.currentTimeMillis();
     }

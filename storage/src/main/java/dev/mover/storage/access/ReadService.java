@@ -186,7 +186,9 @@ public final class ReadService {
   /** Requires a call of {@link #awaitReadIndex} that started after {@code request} arrived. */
   void serveAfterReadIndex(ReadRequest request, RpcExchange<AccessResponse> exchange)
       throws IOException, InterruptedException {
+dev.mover.runtime.Trace.add(request.getCopy().getResourceId(), request.getCopy().getEpoch() == 1 ? "s.readIn" : "d.readIn");
     CopyRecord record = CopyLookup.awaitActivation(state, replicas, request.getCopy());
+dev.mover.runtime.Trace.add(request.getCopy().getResourceId(), request.getCopy().getEpoch() == 1 ? "s.readOk" : "d.readOk");
     AccessResponse response =
         AccessResponses.create(Admission.checkReadRequest(record, request), record, "");
     if (response.getStatus() == AccessResponse.Status.OK && request.getNeedsGrant()) {

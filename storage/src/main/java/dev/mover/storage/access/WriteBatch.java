@@ -86,6 +86,7 @@ final class WriteBatch {
       write.addChanges(change);
       verdicts.put(accepted.submission(), new Admission.Replayed(change.getReceipt()));
     }
+dev.mover.runtime.Trace.add(replica.getId().getResourceId(), replica.getId().getEpoch() == 1 ? "s.decided" : "d.decided");
     setProposalStates(PendingWrite.ProposalState.OUTCOME_UNKNOWN);
     if (!predecessors.isEmpty()) {
       write.setBaseId(predecessors.getLast().getId());
@@ -100,6 +101,7 @@ final class WriteBatch {
         group.proposeInOrder(
             NamespaceCommand.newBuilder().setCopy(baseRecord.getId()).setWrite(entry),
             entry.getId() == 0 ? () -> {} : () -> proposalListener.accept(entry));
+dev.mover.runtime.Trace.add(replica.getId().getResourceId(), replica.getId().getEpoch() == 1 ? "s.committed" : "d.committed");
     setProposalStates(PendingWrite.ProposalState.APPLIED);
     if (!result.getRejection().isEmpty()) {
       completeWithRetry();

@@ -100,6 +100,8 @@ public final class WriteService {
       throws IOException, InterruptedException {
     WriteDeadline deadline = new WriteDeadline(request, exchange, arrivalNanos, System::nanoTime);
     Failpoints.reach("storage.receiveWrite");
+dev.mover.runtime.Trace.add(request.getCredential().getCopy().getResourceId(), request.getCredential().getCopy().getEpoch() == 1 ? "s.writeIn" : "d.writeIn");
+
     if (request.getKnownVersion() != ReplayProcedure.NO_VERSION) {
       Failpoints.reach("storage.admitWrite", request.getCredential().getCopy().getResourceId());
     }
@@ -110,7 +112,8 @@ public final class WriteService {
     }
     group.checkLeader();
     CopyRecord record = CopyLookup.awaitWriteBase(state, replicas, request);
-    if (Copies.isCurrent(record) && record.getVersion() < request.getKnownVersion()) {
+    dev.mover.runtime.Trace.add(request.getCredential().getCopy().getResourceId(), request.getCredential().getCopy().getEpoch() == 1 ? "s.base" : "d.base");
+if (Copies.isCurrent(record) && record.getVersion() < request.getKnownVersion()) {
       // Either a recovery has lowered the version, or this member lags.
       group.getLog().awaitReadIndex();
       record = CopyLookup.awaitWriteBase(state, replicas, request);
@@ -247,7 +250,8 @@ public final class WriteService {
         PreparedWrite content =
             prepareContent(
                 handle, memory.wrapBody(body), files, () -> reportProgress(replica, write))) {
-      content.setContext(group.getStatus().featureLevel(), write.getRequest().getImportCondition());
+      dev.mover.runtime.Trace.add(replica.getId().getResourceId(), replica.getId().getEpoch() == 1 ? "s.prepared" : "d.prepared");
+content.setContext(group.getStatus().featureLevel(), write.getRequest().getImportCondition());
       memory.reserveForCommit(content.getMaxBodyBytes());
       return commitContent(replica, queue, write, content);
     } catch (InsufficientSpaceException _) {

@@ -62,12 +62,14 @@ public final class RemainderService {
     if (!request.getPrecedesSeal()) {
       Failpoints.reach("storage.receiveRemainder", request.getCopy().getResourceId());
     }
-    Replica replica = replicas.findReplica(request.getCopy()).orElse(null);
+    dev.mover.runtime.Trace.begin(request.getCopy().getResourceId(), "d.appendIn");
+Replica replica = replicas.findReplica(request.getCopy()).orElse(null);
     if (replica == null
         || (request.getPrecedesSeal() && !diskSpace.getGroupSpace().acceptsContent())) {
       return AppendRemainderResponse.getDefaultInstance();
     }
     appendChanges(replica, request.getRange());
+dev.mover.runtime.Trace.add(request.getCopy().getResourceId(), "d.appended");
     CopyRecord record = replica.getRecord();
     return AppendRemainderResponse.newBuilder()
         .setRecord(record)
@@ -90,7 +92,8 @@ public final class RemainderService {
     if (replica == null) {
       return;
     }
-    NamespaceCommand.Activate activate = activation.getActivate();
+    dev.mover.runtime.Trace.add(activation.getCopy().getResourceId(), "d.activateIn");
+NamespaceCommand.Activate activate = activation.getActivate();
     CopyRecord record =
         replica.awaitRecord(latest -> !Remainders.isLacking(latest, activate), APPEND_TIMEOUT);
     if (Remainders.isLacking(record, activate)) {
@@ -104,7 +107,8 @@ public final class RemainderService {
             .map(known -> known.digest().toBytes().equals(activate.getDigest()))
             .orElse(
                 replica.getFlushedVersion() >= record.getVersion() && replica.getFault().isEmpty());
-    if (Copies.isVerified(record) && !isKnownToMatch && differsFromRecord(replica, record)) {
+    dev.mover.runtime.Trace.add(activation.getCopy().getResourceId(), "d.activateReady");
+if (Copies.isVerified(record) && !isKnownToMatch && differsFromRecord(replica, record)) {
       String message =
           "the digest of copy %s differs from the source's at version %d"
               .formatted(Copies.formatId(record.getId()), record.getVersion());

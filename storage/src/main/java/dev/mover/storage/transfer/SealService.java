@@ -117,9 +117,11 @@ public final class SealService {
     CopyRecord staged = prepared.get().getRecord();
     command.getSealBuilder().setVersion(staged.getVersion()).setDigest(staged.getDigest());
     Failpoints.reach("storage.closeGate", staged.getId().getResourceId());
+dev.mover.runtime.Trace.begin(command.getCopy().getResourceId(), "s.close:" + staged.getSpec().getKind());
     Stopwatch sinceGateClosed = Stopwatch.createStarted();
     boolean isGateClosed = replica.getWriteGate().tryClose(route.getEpoch(), GATE_TIMEOUT);
     Duration idleTime = sinceGateClosed.elapsed();
+dev.mover.runtime.Trace.add(command.getCopy().getResourceId(), "s.idle");
     try {
       completeSeal(command);
       Optional<Remainder> remainder = findRemainder(replica, command.getSeal());
@@ -129,7 +131,9 @@ public final class SealService {
         var _ = sendAsync(destination, PeerMethods.APPEND_REMAINDER, createRequest(command, range));
         chargeBandwidth(prepared.get(), range);
       }
-      CommandResult result = group.propose(command);
+      dev.mover.runtime.Trace.add(command.getCopy().getResourceId(), "s.propose");
+CommandResult result = group.propose(command);
+dev.mover.runtime.Trace.add(command.getCopy().getResourceId(), "s.sealed");
       if (result.getRejection().isEmpty()) {
         Duration sealTime = sinceGateClosed.elapsed();
         NamespaceCommand activation = Copies.createActivation(result.getRecord());

@@ -111,6 +111,11 @@ class Cluster:
         matches = re.findall(r"the leader in term (\d+) is (ns-\S+)", logs)
         return max((int(term), node_id) for term, node_id in matches)
 
+    def copy_logs(self, output_directory):
+        os.makedirs(output_directory, exist_ok=True)
+        for log in self.directory.glob("nodes/*/node.log"):
+            shutil.copy(log, Path(output_directory, log.parent.name + ".log"))
+
     def measure_usage(self):
         """Returns the members' CPU time in ns, and their context switches."""
         rows = [
@@ -255,9 +260,7 @@ def main():
         finally:
             cluster.run_mover("cluster", "down")
             if options.logs:
-                os.makedirs(options.logs, exist_ok=True)
-                for log in cluster.directory.glob("nodes/*/node.log"):
-                    shutil.copy(log, Path(options.logs, log.parent.name + ".log"))
+                cluster.copy_logs(options.logs)
             run_command("umount", str(mount_point))
 
 

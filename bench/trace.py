@@ -12,6 +12,8 @@ for i,e in ev.items():
         if t>=t0: first.setdefault(n,(t-t0)/1e3)
     if 'd.committed' not in first or 's.sealed' not in first: continue
     if first.get('s.writeIn',first.get('s.readIn',1e9))>first['s.sealed']+15 and first.get('g.moved',1e9)>first['s.sealed']+15: continue
+    first={n:t for n,t in first.items() if t<=first['d.committed']}
+    if 'g.moved' not in first and first.get('d.writeIn',0)>first.get('d.readOk',0)+30: continue
     rows[c[0][1]].append(first)
 K='s.idle s.propose s.sealed d.appendIn d.appended d.activateIn d.activateReady g.moved d.readIn d.readOk d.writeIn d.base d.prepared d.decided d.committed'.split()
 print(*K)
